@@ -5,6 +5,7 @@ It does not check the registry's own signature, whose layout is not on that page
 queriers.
 """
 
+import base64
 import hashlib
 import json
 import math
@@ -13,7 +14,10 @@ import zlib
 from nacl.bindings import crypto_shorthash_siphash24, crypto_sign_open
 from nacl.exceptions import BadSignatureError
 
+from .questions import compact
+
 STATES = "matched", "failed", "unheard", "away", "switched_off", "not_asked", "dormant"
+NO_UPPER_END = 2**32 - 1
 VERDICT_BYTES = {"no_match": b"\0", "match": b"\1", "error": b"\2", "lacking": b"\3"}
 
 
@@ -101,11 +105,28 @@ def seal(witness, evidence):
     salt, verdict, where = bytes.fromhex(witness["salt"]), VERDICT_BYTES[witness["verdict"]], where.encode()
     if group_by is None:
         return sha256(b"tallyproof seal v1", salt, verdict, where, terms)[:16]
-    padded = witness["value"].encode().ljust(64, b"\0")
     question = be32(len(where)) + where + group_by.encode() + terms
+    if evidence["version"] >= 4:
+        return sha256(b"tallyproof seal v3", salt, verdict, bytes.fromhex(witness["fingerprint"]), question)[:16]
+    padded = witness["value"].encode().ljust(64, b"\0")
     digest = sha256(b"tallyproof seal v2", salt, verdict, padded, question)[:16]
     mask = hashlib.sha512(b"tallyproof value v1" + salt + digest).digest()
     return b"\xff" * 8 + digest + bytes(a ^ b for a, b in zip(padded, mask))
+
+
+def saved_groups(evidence: dict) -> dict[int, tuple[int, str | None]]:
+    """Each match's group, and the value of that unless it is unnamed. Empty if no groups are saved."""
+    if "groups" not in evidence:
+        return {}
+    matches, values = sorted(sets_of(evidence)["matched"]), dict(enumerate(evidence["groups"]["values"]))
+    planes = zlib.decompress(base64.b64decode(evidence["groups"]["hosts"]))
+    numbers = (int.from_bytes(planes[at :: len(matches)], "little") for at in range(len(matches)))
+    return {agent: (group, values.get(group)) for agent, group in zip(matches, numbers)}
+
+
+def fingerprint(evidence: dict, value: str) -> str:
+    digest = sha256(b"tallyproof query v1", bytes.fromhex(evidence["query"]))
+    return sha256(b"tallyproof fingerprint v1", digest, value.encode())[:8].hex()
 
 
 def bad_witnesses(evidence, registry):
@@ -124,6 +145,33 @@ def bad_witnesses(evidence, registry):
         )
 
     return [witness["host"] for witness in evidence["witnesses"] if not is_valid(witness)]
+
+
+def convicts(proof: dict, registry: dict) -> bool:
+    """Rule 9: the relay signed the report, and one of its witnesses is false."""
+    report, digests = proof["report"], list(map(bytes.fromhex, [proof["query_digest"], *proof.get("later_digests", [])]))
+    body, keys, has_forgery = b"".join(digests) + be32(report["relay"]), b"", False
+    for at, witness in enumerate(report["witnesses"]):
+        key, claim = registry["agents"][witness["agent"]]["key"], be32(witness["agent"]) + bytes.fromhex(witness["seal"])
+        body, keys = body + claim + bytes.fromhex(witness["signature"]), keys + bytes.fromhex(key)
+        message = b"tallyproof witness v1" + digests[min(at, len(digests) - 1)] + claim
+        has_forgery |= not is_signed(key, message, witness["signature"])
+    name = b"tallyproof report v3" + bytes([len(digests) - 1]) if digests[1:] else b"tallyproof report v2"
+    return has_forgery and is_signed(registry["relays"][report["relay"]]["key"], name + body + keys, report["signature"])
+
+
+def is_row_signed(row: dict, registry: dict) -> bool:
+    """A hunt's row, by docs/hunts.md."""
+    text = lambda it: be32(len(it.encode())) + it.encode()
+    proof, hunt, agent = row["proof"], row["proof"]["hunt"], registry["agents"][row["proof"]["agent"]]
+    terms = sha256(
+        b"tallyproof hunt v1" + bytes.fromhex(hunt["nonce"]) + hunt["started_s"].to_bytes(8, "big"),
+        text(hunt["where"]) + text(hunt["select"] or "") + be32(hunt["since_s"] or 0),
+        *(text(it["name"]) + be32(it["version"]) + bytes.fromhex(it["digest"]) for it in hunt["lists"]),
+    )
+    value = compact(row["value"]) if hunt["select"] and "error" not in row else ""
+    message = b"tallyproof hunt match v1" + terms + be32(proof["agent"]) + sha256(value.encode())
+    return agent["host"] == row["host"] and is_signed(agent["key"], message, proof["signature"])
 
 
 def is_too_silent(group, unheard_ppm):
@@ -260,7 +308,7 @@ def examine(evidence, registry):
         len(sampled & sets["matched"]) >= min(matched, 512)
         and len(sampled - sets["matched"]) >= min(fleet["heard"] - matched, 88),
     )
-    rule(9, not evidence["proofs"])  # Every relay here is honest, so no proof can be true.
+    rule(9, all(convicts(proof, registry) for proof in evidence["proofs"]))
 
     m = sum(witness["verdict"] == "match" for witness in witnesses)
     has_count = fleet["heard"] > 0 or absent(fleet) == 0
@@ -282,7 +330,7 @@ def examine(evidence, registry):
         len(others["silent_matches"]) + len(others["switched_off_matches"]),
     )
     most = matched + min(likely + coverage["in_unheard_stores"], absent(scope)) + coverage["failed_in_scope"]
-    most = len(members) if is_restored else most + coverage.get("dormant_in_scope", 0)
+    most = NO_UPPER_END if is_restored else most + coverage.get("dormant_in_scope", 0) + strangers
     failed, noes = coverage["failed"], sum(witness["verdict"] == "no_match" for witness in witnesses)
     if evidence["version"] == 3:
         failed, noes = 0, len(witnesses) - m
@@ -294,7 +342,7 @@ def examine(evidence, registry):
         "estimate": scaled(m, cutoff) if has_count else None,
         "complement": fleet["heard"] - matched - failed + coverage["not_asked"] if has_count else None,
         "complement_estimate": scaled(noes, complement_cutoff) + coverage["not_asked"] if has_count else None,
-        "interval": [matched, most + strangers],
+        "interval": [matched, most],
         "exact": has_count
         and not is_restored
         and m == matched

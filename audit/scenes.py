@@ -36,10 +36,13 @@ RECOVER_WITHIN_S = 60
 HOUR, DAY = 3600, 86400
 JUMPS = 5 * HOUR, -5 * HOUR, 2 * DAY, -2 * DAY, 400 * DAY  # Longer than any run, so that the checker can undo them.
 QUERIER_SCENES, FLEET_SCENES, WHOLE_SCENES, OPERATOR_SCENES = [], [], [], []
+Scene = Callable[..., None]
+OPENING_SCENES: list[Scene] = []
+SCENES: dict[str, Scene] = {}
 
 
-def among(scenes):
-    return lambda scene: scenes.append(scene) or scene
+def among(scenes: list[Scene]) -> Callable[[Scene], Scene]:
+    return lambda scene: scenes.append(scene) or SCENES.setdefault(scene.__name__, scene)
 
 
 class Stage:
@@ -129,14 +132,16 @@ class Stage:
     def note(self, about, **fields):
         self.fleet.record.add("note", about=about, **fields)
 
-    def leader(self, must_be_replaced=False):
-        """Also asks a few questions, so that they are at different stages when the leader is harmed."""
-        leader = self.fleet.leader()
+    def leader(self, must_be_replaced=False, role: str | None = None):
+        """The querier with this role, or else with one of the two. Also asks a few questions, so that they are at
+        different stages when it is harmed."""
+        role = role or self.rng.choice(["leader", "sweeper"])
+        leader = self.fleet.leader(role)
         for querier in self.rng.choices(self.queriers, k=3):
             self.clients.spawn(self.clients.ask, querier, {"where": f"ticket < {self.rng.randrange(1000)}"}, "cat")
             self.hold(0.005, 0.04)
         if must_be_replaced:
-            self.note("leader_must_be_replaced", node=leader.name)
+            self.note("leader_must_be_replaced", node=leader.name, role=role)
         return leader
 
     def peers(self, *queriers):
@@ -262,21 +267,21 @@ def leader_keeps_only_the_peer_that_is_asked(s):
 @among(QUERIER_SCENES)
 def leader_is_cut_from_every_top_relay(s):
     top, _ = s.fleet.layout()
-    s.cut([s.leader(must_be_replaced=True)], top, udp_only=True)
+    s.cut([s.leader(True, "sweeper")], top, udp_only=True)
     s.hold(5, 8)
 
 
 @among(QUERIER_SCENES)
 def leader_is_cut_from_every_top_relay_one_way(s):
     top, _ = s.fleet.layout()
-    s.cut(*s.rng.sample([[s.leader(must_be_replaced=True)], top], 2), udp_only=True, both_ways=False)
+    s.cut(*s.rng.sample([[s.leader(True, "sweeper")], top], 2), udp_only=True, both_ways=False)
     s.hold(5, 8)
 
 
 @among(QUERIER_SCENES)
 def leader_can_send_to_only_one_top_relay(s):
     top, _ = s.fleet.layout()
-    s.cut([s.leader()], s.rng.sample(top, len(top) - 1), udp_only=True, both_ways=False)
+    s.cut([s.leader(role="sweeper")], s.rng.sample(top, len(top) - 1), udp_only=True, both_ways=False)
     s.hold(5, 8)
 
 
@@ -317,7 +322,7 @@ def all_five_are_killed(s):
 
 @among(QUERIER_SCENES)
 def four_restart_while_the_leader_is_paused(s):
-    leader = s.leader()
+    leader = s.leader(role="leader")
     s.pause(leader)
     s.kill(*s.peers(leader))
     in_parallel(Node.start, s.peers(leader))
@@ -325,7 +330,7 @@ def four_restart_while_the_leader_is_paused(s):
 
 
 def leader_returns_alone(s, disk):
-    leader = s.leader()
+    leader = s.leader(role="leader")
     s.kill(leader)
     s.cut([leader], s.peers(leader))
     leader.start(disk)
@@ -344,7 +349,7 @@ def leader_returns_on_an_empty_disk(s):
 
 @among(QUERIER_SCENES)
 def leader_returns_on_a_damaged_disk(s):
-    leader = s.leader()
+    leader = s.leader(role="leader")
     s.kill(leader)
     leader.damage_disk(s.rng)
     leader.start("damaged")
@@ -417,7 +422,7 @@ def a_revoked_admin_waits_for(s, querier, harm):
 @among(QUERIER_SCENES)
 def the_leaders_disk_fills(s):
     leader = s.fleet.leader()
-    a_revoked_admin_waits_for(s, leader, lambda: (s.leader(), s.fill(leader), s.hold(7, 9)))
+    a_revoked_admin_waits_for(s, leader, lambda: (s.leader(role="leader"), s.fill(leader), s.hold(7, 9)))
 
 
 @among(QUERIER_SCENES)
@@ -637,7 +642,7 @@ def a_disk_is_cloned(s, while_frozen=False, kills_the_leader=False):
         original.resume()
     if kills_the_leader:
         s.keep_asking(1, [f'"{copy.name}" in alerts'])
-        s.kill(s.fleet.leader())
+        s.kill(s.fleet.leader("sweeper"))
     s.keep_asking(8, [f'"{copy.name}" in alerts'])
     if not is_exact:
         fleet.enrol_host(copy, purpose="name_taken")
@@ -733,7 +738,7 @@ def leader_reaches_only_a_top_relay_that_cannot_reach_one_store(s):
     top, stores = s.fleet.layout()
     kept, *others = s.rng.sample(top, len(top))
     s.cut([kept], stores[s.stores_holding(0)[0]], udp_only=True)
-    s.cut([s.leader()], others, udp_only=True)
+    s.cut([s.leader(role="sweeper")], others, udp_only=True)
     s.hold(5, 8)
 
 
@@ -745,7 +750,7 @@ def hosts_answer_late(s: Stage) -> None:
         s.pause(*hosts)
         s.keep_asking(s.rng.uniform(5, 8))
         if is_last:
-            s.kill_or_pause(s.leader())
+            s.kill_or_pause(s.leader(role="sweeper"))
         in_parallel(Node.resume, hosts)
         s.hold(4)
 
@@ -793,7 +798,7 @@ def relays_hide_a_known_outbreak(s, cures_the_rest=False):
         if cures_the_rest:
             s.fleet.set_alert(hosts[4:], alert, False)
         s.keep_asking(3, wordings, "known_outbreak")
-        s.kill(s.leader())
+        s.kill(s.leader(role="sweeper"))
         s.keep_asking(4, wordings[::-1], "known_outbreak")
         s.hold(1)
     s.fleet.set_alert(hosts, alert, False)
@@ -806,7 +811,7 @@ def relays_hide_a_known_outbreak_as_the_rest_is_cured(s):
 
 @among(WHOLE_SCENES)
 def relays_hide_a_few_matches_and_the_leader_is_killed(s: Stage) -> None:
-    relays_hide_new_matches(s, lambda where: (s.keep_asking(4, [where]), s.kill(s.leader())))
+    relays_hide_new_matches(s, lambda where: (s.keep_asking(4, [where]), s.kill(s.leader(role="sweeper"))))
 
 
 @among(OPERATOR_SCENES)
@@ -865,7 +870,7 @@ def keys_are_rotated(s):
 
 @among(OPERATOR_SCENES)
 def agents_crash_after_the_leaders_clock_was_ahead(s):
-    s.set_clocks(5 * HOUR, s.leader())
+    s.set_clocks(5 * HOUR, s.leader(role="sweeper"))
     s.keep_asking(4)
     s.put_clocks_right()
     s.kill(*s.rng.sample(s.hosts, 4))
@@ -878,7 +883,7 @@ def the_leaders_clock_is_wrong_while_answers_expire(s):
     if s.fleet.ledger(s.peers()[0], "retention", "1d").status == 0:
         began = time.time()
         for offset_s in -2 * DAY, 400 * DAY:
-            s.set_clocks(offset_s, s.leader())
+            s.set_clocks(offset_s, s.leader(role="leader"))
             s.hold(5)
         s.put_clocks_right()
         s.hold(10)
@@ -900,7 +905,7 @@ def every_disk_fills_and_four_are_freed(s):
 @among(OPERATOR_SCENES)
 def three_disks_fill_and_the_other_two_are_lost(s):
     """So an answer that was called saved, and that the three had not written, is gone."""
-    leader = s.leader()
+    leader = s.leader(role="leader")
     *full, other = s.peers(leader)
     s.fill(*full)
     s.keep_asking(4, at=[leader, other])
@@ -932,7 +937,7 @@ def end(processes):
 @among(OPERATOR_SCENES)
 def the_leader_is_replaced_and_its_old_machine_runs_on(s):
     """The new machine will have the same address. Until it comes, the old one and two others are cut off together."""
-    fleet, old = s.fleet, s.leader()
+    fleet, old = s.fleet, s.leader(role="leader")
     peers = s.peers(old)
     s.trouble(old, "replaced")
     if (
@@ -973,7 +978,7 @@ def every_disk_is_lost_and_a_backup_is_restored(s):
             fleet.hosts.append(newcomer)
             fleet.cli("host", "revoke", leaver.name)
             for _ in range(3):  # So that the lost disks are from a later term than the restored ones.
-                s.kill(s.leader())
+                s.kill(s.leader(role="leader"))
                 s.hold(1)
                 s.heal()
                 s.await_ready(*s.queriers)
@@ -1049,7 +1054,6 @@ def a_host_expires_and_comes_back_infected(s: Stage) -> None:
 
 # By the act before which each begins, with the number of hosts that it keeps to itself.
 LONG_SCENES = {12: (two_hosts_die_and_one_is_hidden_for_long, 3), 24: (a_host_expires_and_comes_back_infected, 1)}
-SCENES = {scene.__name__: scene for scene in QUERIER_SCENES + FLEET_SCENES + WHOLE_SCENES + OPERATOR_SCENES}
 
 
 class Director:
@@ -1066,6 +1070,7 @@ class Director:
 
         if self.only:
             yield from itertools.cycle([[SCENES[name] for name in act.split("+")] for act in self.only.split(",")])
+        yield from ([scene] for scene in OPENING_SCENES)
         querier, fleet, whole, operator = map(deck, (QUERIER_SCENES, FLEET_SCENES, WHOLE_SCENES, OPERATOR_SCENES))
         while True:
             for decks in [querier], [fleet], [querier, fleet], [whole], [querier], [operator]:
@@ -1108,7 +1113,7 @@ class Director:
     def run(self, seconds, say):
         """For so many seconds, or else until every scene has been played."""
         began, unplayed = time.time(), set(re.split("[,+]", self.only) if self.only else SCENES)
-        for number, act in enumerate(self.acts()):
+        for number, act in enumerate(self.acts(), -len(OPENING_SCENES)):
             if time.time() - began > seconds if seconds else not unplayed:
                 break
             unplayed -= {scene.__name__ for scene in act}

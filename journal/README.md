@@ -50,6 +50,7 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [when-to-stop](when-to-stop.md) † | Stopping after the roll call and a lull, over waiting for relays | 0.4 s in the simulator, where the baseline took 2 s, but small counts came up short. |
 | [dark-stores](dark-stores.md) † | One secret witness from each store in turn | A dark store was listed in 39 s. A partly hidden one never was. |
 | [baseline](baseline.md) † | Nothing: it is what we measure against | About 100 CPU-seconds a question. |
+| [exact-groups](exact-groups.md) | A fingerprint of its value in every receipt, over estimates from witnesses | Exact at any size, for 0.1 to 0.4 s more at 400,000 simulated hosts. |
 
 ## Speed and the network
 
@@ -79,6 +80,10 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [sweeps](sweeps.md) † | Spreading a sweep out, over sending waves in convoys | A p99 of 1.46 s against 1.62 s, which is within the noise. |
 | [overrun](overrun.md) † | Slowing down on loss, and spacing copies | On 30 machines, 170 of 180 verified against 81 of 120. |
 | [speed-of-round-1](speed-of-round-1.md) † | The first design, over the baseline | A tenth of the CPU and a sixth of the wait, at 50,000 agents. |
+| [further-questions](further-questions.md) | One report for several queries, one relay for a witness, and work moved off the sweeper's thread | The entry has what each gains. |
+| [many-monitors](many-monitors.md) | Checks without witnesses, in a class of their own | 3,000 a minute on 20,000 uniform hosts, and a quarter of that on narrow uplinks. |
+| [two-million](two-million.md) | Timing every operation at 2,000,000 hosts, and runs on many machines | The entry has what binds there. |
+| [frozen-hosts](frozen-hosts.md) | A full backlog keeps a request for each sweep | Late records had lacked hosts that were frozen. |
 
 ## Saving, and failing over
 
@@ -94,6 +99,9 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [failover](failover.md) | Handing the lead on, over each querier sweeping | With the leader killed, 1.1 to 1.2 s against 2.1 to 2.3 s. |
 | [failover-and-admission](failover-and-admission.md) | Probing a querier, over hedging. Fair shares, over quotas | A frozen querier costs 0.7 s. Beside a greedy token, 11 of 12 questions got in. |
 | [forwarding](forwarding.md) | Keeping every attempt open when a leader is lost, by one rule in the service and the simulator | Chosen by reasoning. 38 of 38 simulated answers were as expected through a crash. |
+| [takeover](takeover.md) | A successor that resumes the open sweeps, over trials | 1,609 of 1,610 simulated questions verified under seven kinds of fault. |
+| [ledger-lead](ledger-lead.md) | A leader that reaches its peers well, and is soon given up | The slowest save after a freeze fell from 2.14 to 0.78 s. |
+| [healing](healing.md) | Zones, and extra paths that only skip dead hops | Verified again 9 to 10 s after every top relay died, on up to 8,000 agents. |
 
 ## Running a fleet
 
@@ -141,6 +149,7 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [large-files](large-files.md) | Scanning in pieces, with rules that admit what they cannot tell | A marker in 65 MiB was called clean. One in 2 GiB is found within 18 MB. |
 | [host-page](host-page.md) | A host sends its files over HTTPS when a question asks, over group values in pieces | Chosen by reasoning. Ten indicators take one question and 0.4 s. |
 | [console](console.md) | A sentence before the count, and no framework | Chosen from screenshots. |
+| [hunts](hunts.md) | Short hashes over the path with no relay, over text or a dictionary | 757 bytes up for each host, against 1,889. |
 
 ## Internal attacks and audits
 
@@ -158,9 +167,11 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [audit-after-the-fixes](audit-after-the-fixes.md) | The listed promises again, with every node as its own process | Nothing was lost. One saved answer missed a new clone, and in most early runs some answers that were due as `verified` were not. |
 | [audit-of-every-no](audit-of-every-no.md) | Again, with the path with no relay, runs and dormant hosts | 77 of 79 rows were kept, and no host said no wrongly. Earlier runs found two holes in that path. |
 | [audit-of-the-timing-core](audit-of-the-timing-core.md) | Again, with late records and lists | Refusals after a leader was killed, a clone that was reported 12 s late, and a monitor's count that its answer lacks. |
+| [audit-of-takeover](audit-of-takeover.md) | Again, with sites, takeover, healing, groups and hunts | No loss and no wrong verdict. An interval just after a restore, late records that lack frozen hosts, and refusals on a starved machine. |
 | [replaced-tests](replaced-tests.md) | A second person's review of changed fault tests | Most were as strict. Four are looser for a reason, and the rest were tightened. |
 | [attack](attack.md) † | Two attacks on the first design | Ten holes, all fixed. They missed the worst. |
 | [lying-relays](lying-relays.md) † | Six hostile modes | The targets were met, by attackers that were too weak. |
+| [runs-of-the-promises](runs-of-the-promises.md) | The lab's checks of each promise, before 0.3.0 | Nothing confirmed was lost. One clone's match was missed, and promise 6 broke often at first. |
 
 ## Reading the code
 
@@ -179,7 +190,7 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [rig](rig.md) | Delivering on 5 ms ticks, over 1 ms | About a sixth less CPU. |
 | [uneven-lab](uneven-lab.md) | An uplink for each store, with one queue and shared outages | The old protocol overfilled DSL queues until they dropped 56%. |
 | [simulator](simulator.md) | Seeded faults on virtual time, with real signatures | At first 92 of 200 seeds failed. The first 10,000 now pass, and later ones found six more faults. |
-| [timing-core](timing-core.md) | One estimator, retry rule, controller and closing rule | Not shipped: better on the uneven fleet, slower on the uniform one, and as poor under bursts. |
+| [timing-core](timing-core.md) | One estimator, retry rule, controller and closing rule | Better than the old core in most scenes and at full size, no shorter, and still poor under bursts. |
 | [scoreboard](scoreboard.md) | Fixed scenes on fresh seeds, with prices for computing, and one judge | It found two faults of `23f36eb5`. Near saturation it is kinder than real sockets. |
 | [checking](checking.md) | Recording first, and judging afterwards | It caught a querier that was weakened on purpose, within 75 faults. |
 | [judging-counts](judging-counts.md) | Holding every count against the truth | `bench` had passed exact counts that lacked 9 of 80. |

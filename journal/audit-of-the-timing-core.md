@@ -23,7 +23,7 @@ A run of two scenes before these, with seed 348389167, served to try the new row
 |---|---|---|---|
 | D1, D25 | 448508783 | One token asked 30 questions at once, and the leader was killed. Its successor led within 0.06 s, and refused 13 with 429 while they had 4.7 s left. It verified the rest within 0.62 s. | Not traced. The next run kept it. |
 | D19 | 448508783 | A frozen host woke beside its exact copy while the queriers had no majority. The two greeted each other at once, so the host failed questions and never said no. But the clone was reported only 12 s later, and until then answers were `verified`, with no warning. | Open. An agent that meets a twin could check in at once, and retry. The check stays as it is. |
-| D60 | 448508783 | A monitor rightly fired on two matches and two late ones. Its event had `count` 2, and the `answer_id` of the check that the late ones belong to, which was 12 s older and had a count of 0. | Open. The check stays as it is, since no document lets the two differ. |
+| D60 | 448508783 | A monitor rightly fired on two matches and two late ones. Its event had `count` 2, and the `answer_id` of the check that the late ones belong to, which was 12 s older and had a count of 0. | [Fixed](many-monitors.md#late-verdicts): late matches now bring a new check, whose answer the event names. |
 | A5 | 809454202 | Relays hid two matches, and then every querier restarted in turn. The path with no relay brought only one. For the remaining 5.5 s of the scene, 19 answers were `verified` without the other. It was inside their intervals, and those that were read had `was_down`. | Open, and not traced. |
 | B7 | 809454202 | Relays hid 51 hosts, and ten narrow questions were `verified` with no warning, six of them about a hidden store. Each count was true, since the path with no relay brought that store. The other 44 hosts were `not_asked`, so no rule counted their silence. | Open. The check stays as it is. |
 | B2 | 809454202 | A host restarted while there was no leader, and so had no leave. It failed questions as the majority came back. Eleven answers broke the row. | The manual allows that until its notice is saved, but gives no time. The check stays as it is. |

@@ -3,7 +3,7 @@
 A census saves the sets of hosts that the receipts of an ordinary sweep have already given the querier. A group value is encrypted into the seal that each witness signs, so groups
 are estimated from the same 512 witnesses as the count.
 
-**Replaced** in part. [Every answer now saves those sets](exact-count.md), so there is no separate census. Groups work as described here.
+**Replaced** in part. [Every answer now saves those sets](exact-count.md), so there is no separate census. And [groups are now exact](exact-groups.md).
 
 ## The problem
 

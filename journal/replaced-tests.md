@@ -663,3 +663,16 @@ New limits are a little over what the core of `0f964949` gave. Set-ups still rea
 So few seeds catch only a large fall in a rate. A demand nearer the rate would fail by chance, and more seeds would slow the suite. The scoreboard is for finer changes.
 
 The six unit tests of a lost leader in `asking/sweeper.rs` moved to `protocol/src/forwarding/tests.rs`, with the same cases. A question whose partial answer was not `verified`, and whose next leader is overloaded, is now refused as overload.
+
+## Tests that passed by luck on both timing cores
+
+Their limits and workloads are unmoved. The figures are single seeds that failed, before the timing core was rewritten and after.
+
+| Test | Before | After | It demands |
+|---|--:|--:|---|
+| `a_stolen_agents_false_echoes_…`. Over 24 seeds the store takes 444 ms without the lies and 450 with them, but single timings span 409 to 521 | 1 of 16 | 5 of 24 | The same tenth, of the mean of 8 seeds |
+| `a_link_that_narrows_…`. It also compared the other store's first timing with a twin's second, which is about 40 ms quicker. With a twin for each store, 6 of 24 fail | 14 of 16 | 11 of 24 | 3 of 7, which the old core misses |
+| `a_relay_that_dies_…` | 2 of 16 | 2 of 27 | 4 of 6 |
+| `a_relay_that_flaps_…` | 1 of 64 | 3 of 64 | 4 of 5 |
+
+Two weaknesses remain. A link of 256 kbit/s still overflows on a quarter of seeds, by 3 to 17 datagrams. And on about 1 seed of 8, a relay that is seldom asked has yet to regain its rate six seconds after the link widens: the store then takes 730 to 910 ms in place of 540. The old core took about 800 to 970 even before the link narrowed.

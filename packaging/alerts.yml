@@ -1,5 +1,5 @@
 # Prometheus alert rules for Tallyproof's queriers, scraped as the job `tallyproof`.
-# docs/operations.md has the scrape config, and what to do about hosts that are not heard.
+# docs/operations.md has the scrape config, and docs/troubleshooting.md what to do about hosts that are not heard.
 groups:
   - name: tallyproof
     rules:
@@ -85,7 +85,7 @@ groups:
         for: 30m
         labels: {severity: ticket}
         annotations:
-          summary: Relays are down, drop replies, or serve stores that are cut off. `tallyproof relay list` lists them.
+          summary: Relays drop replies, or serve stores that are cut off. `tallyproof relay list` lists them.
 
       # Keep this a little under `tallyproof settings --tolerated-absent`, which is 0.9 by default.
       - alert: TallyproofMostHostsSwitchedOff
@@ -107,7 +107,7 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: Queriers cannot forward questions to the leader, so the fleet is doing extra work.
+          summary: Queriers cannot forward questions to the sweeper, so the fleet is doing extra work.
 
       - alert: TallyproofFleetCongested
         expr: tallyproof_sweep_seconds > 0.7 and changes(tallyproof_sweeps_started[2m]) > 0

@@ -196,6 +196,7 @@ pub const ENROLMENT: Target = Target {
         let documents = [
             json!(AgentApplication::new(own, "h0".into(), "s0".into(), "west".into())),
             json!(RelayApplication {
+                zone: None,
                 name: "r0".into(),
                 address: address(1).to_string(),
                 key: own.public()

@@ -13,7 +13,7 @@ use tallyproof_protocol::{
     },
 };
 use tallyproof_registry::AgentId;
-use tallyproof_sketch::{Receipt, ReceiptKey, Report, Witness};
+use tallyproof_sketch::{Ciphertext, PerWitness, Receipt, ReceiptKey, Report, Witness};
 
 use crate::{
     Edit,
@@ -136,7 +136,7 @@ impl Forger<'_> {
                 }
                 encode(ToAgent::Ask { relay, sweep: sweep.id(), stamp, copies, request })
             }
-            Kind::Pong | Kind::Call | Kind::ToSource => None,
+            Kind::Pong | Kind::Call | Kind::ToSource | Kind::HuntRequest | Kind::HuntReply => None,
             Kind::Poll => {
                 let poll: Poll = decode(body)?;
                 encode(Poll { sweep: find(poll.sweep)?.id(), ..poll })
@@ -162,6 +162,9 @@ impl Forger<'_> {
                     receipts.tag = self.tag(from, find(sweep)?, &receipts)?;
                     FromAgent::Collected { sweep, receipts, echo }
                 }
+                FromAgent::Text { sweep, query, text, echo } => {
+                    FromAgent::Text { sweep: find(sweep)?.id(), query, text, echo }
+                }
                 FromAgent::Witness { sweep, query, seal, echo, .. } => {
                     self.compromised.insert(from);
                     let digest = find(sweep)?.query(query)?.digest();
@@ -177,7 +180,7 @@ impl Forger<'_> {
                     if let Content::Witnesses { query, report }
                     | Content::Rejected { query, report } = &mut reply.content
                     {
-                        self.sign(report, sweep, *query);
+                        self.sign(report, sweep, query);
                     }
                 }
                 encode(up)
@@ -185,7 +188,12 @@ impl Forger<'_> {
         }
     }
 
-    fn receipt(&mut self, port: usize, sweep: &SignedSweep, ciphertext: u128) -> Option<Receipt> {
+    fn receipt(
+        &mut self,
+        port: usize,
+        sweep: &SignedSweep,
+        ciphertext: Ciphertext,
+    ) -> Option<Receipt> {
         let agent = agent_at(port)?;
         self.compromised.insert(port);
         Some(Receipt {
@@ -206,9 +214,11 @@ impl Forger<'_> {
     }
 
     /// Has the relay that a report names sign it, unless it already has.
-    fn sign(&mut self, report: &mut Report, sweep: &SignedSweep, query: u8) {
+    fn sign(&mut self, report: &mut Report, sweep: &SignedSweep, query: &PerWitness<u8>) {
         let port = RELAYS.start + report.relay.index() % RELAYS.len();
-        let digest = sweep.query(query).map(|query| query.digest()).unwrap_or_default();
+        let digest = query
+            .try_map(|it| Some(sweep.query(it).map(|query| query.digest()).unwrap_or_default()))
+            .expect("each has a digest");
         let (witnesses, agent_key) = (report.witnesses.clone(), |agent| REGISTRY.agent_key(agent));
         if let Some(signed) = Report::sign(key(port), &digest, report.relay, witnesses, agent_key)
             && signed != *report

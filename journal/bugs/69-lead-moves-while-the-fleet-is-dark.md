@@ -13,3 +13,5 @@
 **Cost.** While a fleet is dark without notice, the others sweep on [trial](74-a-leader-that-hears-less.md) ever more rarely, and each every 45 s once it has heard nobody.
 
 **Checked.** Both tests fail with the fix undone. With real processes and every host switched off, the finished fix had no election in 50 s.
+
+**Since then.** Trials are gone. [A sweep now outlives its sweeper](../takeover.md), and a dark fleet moves that role once.

@@ -92,10 +92,10 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 |  | [A question waits at a deposed leader that never hears of its successor](new-a-deposed-leader-keeps-a-question.md) | fixed | yes |
 |  | [A dropped file that is not JSON leaves the default in its place](new-a-file-that-is-not-json-leaves-a-default.md) | fixed | yes |
 |  | [A leader that was frozen in a check rests as long again](new-a-frozen-leader-rests-as-long-again.md) | fixed | yes |
-|  | [A question is refused although its leader only froze for a moment with the answer in hand](new-a-frozen-leaders-answer-is-thrown-away.md) | partly fixed | yes |
+|  | [A question is refused although its leader only froze for a moment with the answer in hand](new-a-frozen-leaders-answer-is-thrown-away.md) | fixed | no |
 |  | [A host that was cut off when a rotation began is slow to be heard again](new-a-host-is-slow-to-return-after-a-rotation.md) | partly fixed | yes |
 |  | [A hung disk stalls a relay, or an agent that gets new keys](new-a-hung-disk-stalls-a-relay.md) | fixed | yes |
-|  | [A large store on DSL is swamped in about one run in five](new-a-large-store-on-dsl-is-swamped.md) | open | yes |
+|  | [A large store on DSL is swamped in about one run in five](new-a-large-store-on-dsl-is-swamped.md) | fixed | yes |
 |  | [A lost journal file mixes old data into the new](new-a-lost-journal-mixes-old-data-into-new.md) | fixed | yes |
 |  | [A resumed querier takes questions on a fact that has become sensitive](new-a-mark-made-during-a-pause.md) | fixed | yes |
 |  | [A program that keeps handing over to a child is never among the processes](new-a-process-hands-over-to-its-child.md) | fixed | yes |
@@ -133,5 +133,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 |  | [Stores that are kept from saying that they have opened look closed](new-stores-kept-closed.md) | partly fixed | no |
 |  | [A host that has just come back, or its witness, gets a single chance](new-ten-thousand-fresh-seeds.md) | partly fixed | yes |
 |  | [The last hosts of a large or far store are given up while they are in reach](new-the-last-hosts-of-large-and-far-stores.md) | partly fixed | yes |
-|  | [The lead moves for nothing when one outage closely follows another](new-the-lead-moves-between-two-outages.md) | open | no |
+|  | [The lead moves for nothing when one outage closely follows another](new-the-lead-moves-between-two-outages.md) | fixed | no |
 |  | [A restore passes for whole when every keeper is stale](new-every-keeper-is-stale.md) | partly fixed | no |
+|  | [Relays can learn a match from one sweeper, and hide it from the successor](new-relays-hide-from-a-successor.md) | fixed | yes |
+|  | [The path with no relay gives up some hosts too soon, and can run out of room for witnesses](new-the-direct-path-gives-up-too-soon.md) | fixed | yes |

@@ -21,4 +21,4 @@ No test in the suite has a real fleet start an early group, since that depends o
 
 **Checked.** Somebody else aimed 15 silences at the bad moment. Before, 7 took over 10 s, and now none took over 6.5 s. A silence just after a short outage is a little slower than before, since the extra checks are rested: 12 of 39 took over 7 s, against 8, and the slowest 9.6 s, against 7.8. That takes two outages in a row, so the fix stays. In four runs with outages that came and went, up to 35 monitors, and leaders killed or paused, no check was out of order, no monitor fired or recovered wrongly, and no event came twice. There were at most a tenth more checks, and neither analysts nor another owner's monitor were crowded out. A third answer is thrown away if the second was refused or came from the first's sweep, which costs time only.
 
-**Still open.** Monitors rest for as long as their checks took. If hosts fall silent again just after an outage has made a check slow, `suspect` may wait for that rest, and a short silence may be missed. With a period of 2 s, it took up to 10 s.
+**Since then.** Monitors [no longer rest](../many-monitors.md), so that cause is gone, with `rest.rs` and the early groups. The two outages in a row have not been timed again.

@@ -16,4 +16,4 @@ A relay that changes its own address gets no such wait, or a dropper could do so
 
 **Checked.** The first form of the fix also waited for new stores. To a querier that is starting every store is new, so it named no dropper for 15 minutes: `tallyproof-lab attack masked-droppers --agents 4000` named 0 of 3, and missed two targets. That wait is gone, and the same seed names 3 of 3 within 9 questions. Ending a wait once the path has carried a witness would not do, since one host that knows a relay says nothing of the others, and a dropper carries none. To date each path, the registry's format would need a time for it, which was not tried. A second checker read the narrower rule and ran its tests, and found no fault.
 
-**Still open.** A querier that starts within a check-in period after a store got another relay, and then leads, can name that relay as an unproven dropper until the store's hosts have learnt of it. So can any leader after a relay changes its address. Counts and statuses are not affected, and the relay is not shut out.
+**The rest, later.** The registry now dates each new link, so a querier that starts later waits too, and the test that was expected to fail passes. A relay's new address gets the wait as well, but only once in two days (`a_new_address_excuses_a_relay_once`). One that moves again within that time can still be named until its hosts follow. See [healing](../healing.md#who-is-named).

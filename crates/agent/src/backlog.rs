@@ -47,7 +47,7 @@ impl Backlog {
             run.insert(run.partition_point(|it| it.serial.number <= new.serial.number), new);
         }
         if runs.iter().map(Run::len).sum::<usize>() > MAX_WAITING {
-            runs.iter_mut().max_by_key(|run| run.len()).and_then(Run::pop_front);
+            runs.iter_mut().max_by_key(|run| run.len()).and_then(make_room);
             runs.retain(|run| !run.is_empty());
         }
     }
@@ -62,6 +62,14 @@ impl Backlog {
         self.0.extend((!runs.is_empty()).then_some((link, runs)));
         next
     }
+}
+
+/// Drops the oldest request that a later one repeats, or else the oldest. A host that was frozen finds
+/// dozens for each sweep, and needs one of each.
+fn make_room(run: &mut Run) -> Option<Waiting> {
+    let mut pairs = run.iter().zip(run.iter().skip(1));
+    let repeated = pairs.position(|(one, next)| one.serial.number == next.serial.number);
+    run.remove(repeated.unwrap_or(0))
 }
 
 #[cfg(test)]
@@ -82,6 +90,22 @@ mod tests {
         let taken = Vec::from_iter(std::iter::from_fn(|| backlog.pop()));
         assert!(taken.len() <= 3 * MAX_WAITING && backlog.is_empty());
         taken.iter().position(|it| it.serial.number == 5000).expect("it was dropped")
+    }
+
+    #[test]
+    fn a_host_that_was_frozen_loses_repeats_and_no_sweep() {
+        let mut backlog = Backlog::default();
+        for request in 0..3000_u32 {
+            let serial =
+                Serial { querier: QuerierId(0), boot: Bytes([0; 4]), number: request / 30 };
+            let (from, datagram) = (([127, 0, 0, 1], 1).into(), request.to_be_bytes().into());
+            backlog.push(Some(RelayId(0)), Waiting { serial, from, datagram });
+        }
+        let mut sweeps = Vec::from_iter(std::iter::from_fn(|| Some(backlog.pop()?.serial.number)));
+        assert_eq!(sweeps.len(), MAX_WAITING);
+        sweeps.sort();
+        sweeps.dedup();
+        assert_eq!(sweeps, Vec::from_iter(0..100));
     }
 
     #[test]

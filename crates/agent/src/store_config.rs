@@ -28,6 +28,8 @@ use crate::notices::Notices;
 /// On a lossy link a relay may take a few tries to answer. After this long without a link, the
 /// agent checks in, in case its relays have been replaced.
 const UNLINKED_TIMEOUT: Duration = Duration::from_secs(5);
+/// An agent that has lost every relay waits only about this long, whatever its backoff was.
+const STRANDED_PAUSE: Duration = Duration::from_secs(1);
 /// The first check-in tells the agent the fleet's period.
 const FIRST_CHECK_IN_WITHIN: Duration = Duration::from_secs(10);
 /// An unlinked agent waits between check-ins as long as the querier last said, up to this limit.
@@ -47,6 +49,9 @@ pub struct StoreConfigUpdater {
     is_retirement_saved: bool,
     /// When the agent lost its last working relay.
     unlinked_since: Option<Instant>,
+    is_stranded: bool,
+    /// How many hosts the fleet had at the last check-in.
+    registered: u32,
     keys: KeyFetch,
     missed: Missed,
 }
@@ -87,6 +92,8 @@ impl StoreConfigUpdater {
             identity,
             is_retirement_saved: false,
             unlinked_since: None,
+            is_stranded: false,
+            registered: 0,
             keys: KeyFetch::new(Instant::now()),
             missed: Missed::new(),
         }
@@ -109,10 +116,13 @@ impl StoreConfigUpdater {
     /// this updater and `agent`.
     pub fn update(&mut self, agent: &mut Agent, notices: &Notices) -> Option<Identity> {
         let has_relays = !self.identity.credentials.store_config.relays.is_empty();
-        // Relays that answer hellos and pass on no sweeps are of no more use than dead ones.
-        let linked = agent.is_linked() && !agent.is_idle() && has_relays;
+        let linked = !agent.lacks_relays(self.registered) && has_relays;
         self.unlinked_since = (!linked).then(|| self.unlinked_since.unwrap_or_else(Instant::now));
+        if !std::mem::replace(&mut self.is_stranded, agent.is_stranded()) && self.is_stranded {
+            self.fetcher.rest(STRANDED_PAUSE);
+        }
         let unlinked = !has_relays
+            || self.is_stranded
             || self.unlinked_since.is_some_and(|since| since.elapsed() >= UNLINKED_TIMEOUT);
         if unlinked {
             self.fetcher.expedite(UNLINKED_TIMEOUT, LONGEST_PAUSE);
@@ -158,7 +168,7 @@ impl StoreConfigUpdater {
             self.keys.failed();
             return None;
         };
-        self.reasons.missed = false;
+        (self.reasons.missed, self.registered) = (false, registered);
         let has_new_keys = identity.credentials.all_keys().ne(self.identity.credentials.all_keys());
         let pause_s = again_in_s.filter(|_| self.reasons.unlinked);
         self.keys.checked_in(Instant::now(), (registered, pause_s), has_new_keys);

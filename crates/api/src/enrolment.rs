@@ -59,6 +59,9 @@ pub struct RelayApplication {
     /// The relay's Ed25519 public key, in hex.
     #[schema(value_type = String, pattern = "^[0-9a-f]{64}$")]
     pub key: PublicKey,
+    /// What it can fail together with, such as its data centre. Without one, it keeps any that it has.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
 }
 
 /// The fleet key's signature on an enrolment. If a restore makes the queriers forget a node, this

@@ -54,7 +54,9 @@ pub struct Excuse {
     pub stores: Vec<String>,
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema, clap::ValueEnum)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema, clap::ValueEnum,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum Format {
     /// The event's type, timestamp and data
@@ -155,7 +157,7 @@ pub enum Health {
 }
 
 /// The result of asking a monitor's question once.
-#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Check {
     #[schema(value_type = String, format = DateTime)]
     pub at: Timestamp,
@@ -180,7 +182,7 @@ pub struct Check {
     #[serde(default)]
     pub excused: u64,
     /// The upper end of the answer's `interval`: `count`, plus every host that could match and said
-    /// neither yes nor no.
+    /// neither yes nor no. As there, 4294967295 stands for no upper end.
     pub at_most: Option<u64>,
     /// Whether it is `incomplete` only because the hosts that could match are switched off. Stores
     /// close every night, so that changes no monitor's `health`.
@@ -289,8 +291,61 @@ pub enum DeliveryState {
 
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Monitors {
-    /// In order of name.
+    /// In order of name, unless another `sort` was asked for.
     pub monitors: Vec<Monitor>,
+    /// How many monitors the search finds, on all pages together.
+    #[serde(default)]
+    pub total: usize,
+    /// The `offset` of the next page. Null on the last.
+    #[serde(default)]
+    pub next: Option<usize>,
+}
+
+/// An order of monitors. Those that it ranks alike go by name.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum MonitorOrder {
+    #[default]
+    Name,
+    /// Firing, then clearing, then those with any other trouble
+    State,
+    /// Most matches first
+    Matches,
+    /// Shortest period first
+    Every,
+    /// Longest unchecked first
+    Checked,
+    Owner,
+}
+
+/// Many monitors to create or replace.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct MonitorSet {
+    /// By name.
+    pub monitors: BTreeMap<String, NewMonitor>,
+    /// Also delete each other monitor whose name starts with this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(min_length = 1)]
+    pub prune: Option<String>,
+    /// Only say what would change.
+    #[serde(default)]
+    pub dry_run: bool,
+}
+
+/// What a set of monitors has changed, or would change.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct AppliedMonitors {
+    pub created: Vec<String>,
+    pub replaced: Vec<String>,
+    pub deleted: Vec<String>,
+    /// How many had these settings already.
+    pub unchanged: usize,
+    /// The new secret of all the webhooks that had none and were given none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub secret: Option<String>,
+    /// What is probably wrong with the questions of those that were created or replaced, by name.
+    pub warnings: BTreeMap<String, Vec<String>>,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]

@@ -30,14 +30,23 @@ pub fn init_to(
     json: bool,
     colour: bool,
 ) {
+    let queue = QUEUE.get_or_init(|| LogQueue::start(writer));
+    init_unqueued(|| queue.clone(), json, colour);
+}
+
+/// Starts no thread, so a log that blocks holds up whoever logs.
+pub fn init_unqueued(
+    writer: impl for<'a> MakeWriter<'a> + Send + Sync + 'static,
+    json: bool,
+    colour: bool,
+) {
     let wanted = std::env::var("TALLYPROOF_LOG").unwrap_or_else(|_| DEFAULT_FILTER.into());
     let filter: Targets = wanted.parse().unwrap_or_else(|error| {
         eprintln!("ignoring TALLYPROOF_LOG ({error}); try `debug` or `{DEFAULT_FILTER}`");
         DEFAULT_FILTER.parse().expect("the default filter is valid")
     });
-    let queue = QUEUE.get_or_init(|| LogQueue::start(writer));
     std::panic::set_hook(Box::new(log_panic));
-    let format = tracing_subscriber::fmt::layer().with_writer(|| queue.clone());
+    let format = tracing_subscriber::fmt::layer().with_writer(writer);
     let format = if json {
         format.json().flatten_event(true).boxed()
     } else {

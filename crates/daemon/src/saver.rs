@@ -13,7 +13,7 @@ pub const LAST_WAIT: Duration = Duration::from_secs(3);
 
 type Write = fn(&Path, &[u8]) -> Result<()>;
 
-/// Writes one file at a time. Its thread runs only while there is something to write.
+/// Writes one file at a time. By default, its thread runs only while there is something to write.
 #[derive(Clone, Default)]
 pub struct Saver(Arc<(Mutex<Queue>, Condvar)>);
 
@@ -22,14 +22,25 @@ struct Queue {
     /// Only the latest contents of each file.
     waiting: VecDeque<(PathBuf, Vec<u8>, Write)>,
     has_thread: bool,
+    is_writing: bool,
+    /// How long the thread waits for another file before it ends.
+    linger: Duration,
 }
 
 impl Saver {
+    /// For a service that saves every second, and would otherwise start a thread as often.
+    pub fn lingering() -> Self {
+        let saver = Self::default();
+        saver.queue().linger = Duration::from_secs(60);
+        saver
+    }
+
     /// Returns at once. A failure is logged.
     pub fn save(&self, path: &Path, bytes: Vec<u8>, write: Write) {
         let mut queue = self.queue();
         queue.waiting.retain(|it| it.0 != path);
         queue.waiting.push_back((path.into(), bytes, write));
+        self.0.1.notify_all();
         if !queue.has_thread {
             let saver = self.clone();
             match thread::Builder::new().name("save".into()).spawn(move || saver.run()) {
@@ -41,7 +52,8 @@ impl Saver {
 
     /// Waits until every write has ended, or for `longest`. Returns whether they have.
     pub fn wait(&self, longest: Duration) -> bool {
-        let waited = self.0.1.wait_timeout_while(self.queue(), longest, |it| it.has_thread);
+        let is_busy = |it: &mut Queue| it.is_writing || !it.waiting.is_empty();
+        let waited = self.0.1.wait_timeout_while(self.queue(), longest, is_busy);
         !waited.unwrap_or_else(PoisonError::into_inner).1.timed_out()
     }
 
@@ -49,13 +61,17 @@ impl Saver {
         while let Some((path, bytes, write)) = self.next() {
             write(&path, &bytes).unwrap_or_else(|error| tracing::warn!("{error:#}"));
         }
-        self.0.1.notify_all();
     }
 
     fn next(&self) -> Option<(PathBuf, Vec<u8>, Write)> {
         let mut queue = self.queue();
+        queue.is_writing = false;
+        self.0.1.notify_all();
+        let linger = queue.linger;
+        let waited = self.0.1.wait_timeout_while(queue, linger, |it| it.waiting.is_empty());
+        let mut queue = waited.unwrap_or_else(PoisonError::into_inner).0;
         let next = queue.waiting.pop_front();
-        queue.has_thread = next.is_some();
+        (queue.has_thread, queue.is_writing) = (next.is_some(), next.is_some());
         next
     }
 
@@ -82,5 +98,20 @@ mod tests {
         drop(hung);
         assert!(saver.wait(Duration::from_secs(90)));
         assert_eq!(*DISK.lock().unwrap(), [1, 3, 4]);
+    }
+
+    #[test]
+    fn a_lingering_thread_writes_later_files_and_holds_up_no_wait() {
+        static WRITERS: Mutex<Vec<thread::ThreadId>> = Mutex::new(Vec::new());
+        let saver = Saver::lingering();
+        for _ in 0..3 {
+            saver.save("a".as_ref(), Vec::new(), |_, _| {
+                WRITERS.lock().unwrap().push(thread::current().id());
+                Ok(())
+            });
+            assert!(saver.wait(Duration::from_secs(30)));
+        }
+        let writers = WRITERS.lock().unwrap();
+        assert_eq!(*writers, [writers[0]; 3]);
     }
 }

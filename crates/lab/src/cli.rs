@@ -6,8 +6,8 @@ use anyhow::Result;
 use clap::{Parser, Subcommand};
 
 use crate::{
-    Fault, Lab, Options, Seed, archive, attack, bench, check, churn, demo, inventory, larkspur,
-    node, scoreboard, simulator, supervisor,
+    Fault, Lab, Options, Seed, archive, attack, bench, check, churn, demo, hunt, inventory,
+    larkspur, node, scoreboard, simulator, supervisor,
 };
 
 /// Runs a whole Tallyproof fleet on lossy links, breaks it, and measures it.
@@ -49,6 +49,8 @@ enum Command {
     },
     /// Ask questions at a steady rate, check every answer, and report waits and costs
     Bench(Box<bench::Settings>),
+    /// Kill, freeze and cut off queriers, sites and relays under load, and report what each costs
+    Drill(Box<bench::drill::Settings>),
     /// Inject faults under load, record what clients see, and check that record against each
     /// promise
     Check(check::Settings),
@@ -58,6 +60,8 @@ enum Command {
     Churn(churn::Settings),
     /// Enrol thousands of hosts with one token and no store named, while questions continue
     Enrol(churn::mass_enrolment::Settings),
+    /// Measure a stack, and hunts that wait for hosts while queriers fail, and check every value
+    Hunt(hunt::Settings),
     /// Run a fleet against every kind of hostile relay, and check the answers against their targets
     Attack(attack::Settings),
     /// Run fleets on virtual time: many small ones under seeded faults, or one of any size
@@ -101,10 +105,12 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Down { dir } => Lab::attach(&dir)?.stop()?,
         Command::Fault { dir, fault } => Lab::attach(&dir)?.fault(fault)?,
         Command::Bench(settings) => return bench::run(&settings),
+        Command::Drill(settings) => return bench::drill::run(&settings),
         Command::Check(settings) => return check::run(&settings),
         Command::Archive(settings) => archive::run(&settings)?,
         Command::Churn(settings) => return churn::run(&settings),
         Command::Enrol(settings) => return churn::mass_enrolment::run(&settings),
+        Command::Hunt(settings) => hunt::run(&settings)?,
         Command::Attack(settings) => return attack::run(&settings),
         Command::Simulate(settings) => return simulator::run(&settings),
         Command::Score(settings) => return scoreboard::run(&settings),

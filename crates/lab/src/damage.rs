@@ -12,7 +12,7 @@ use crate::{
     options::share,
 };
 
-#[derive(clap::Args)]
+#[derive(Default, clap::Args)]
 #[command(about = None, long_about = None)]
 pub(crate) struct DamageOptions {
     /// Kill this share of the relays, chosen at random

@@ -1,5 +1,5 @@
 //! A tour for a newcomer: starts an uneven fleet that fits the machine, asks questions, makes relays lie,
-//! and leaves the fleet running.
+//! kills a querier, and leaves the fleet running.
 
 use std::{
     collections::BTreeSet,
@@ -8,18 +8,22 @@ use std::{
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{Command, Stdio},
+    sync::mpsc,
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
+use jiff::Timestamp;
 use serde_json::Value;
+use tallyproof_api::figures::{number, plural};
+use tallyproof_sketch::Answer;
 
 use crate::{
     Fault, Lab, Manifest,
     hostile::Mode,
     inventory,
-    larkspur::{self, Catalogue, Condition, Fleet},
+    larkspur::{self, Condition, Fleet, Profile},
 };
 
 /// Each tour replaces the fleet of the last one.
@@ -28,7 +32,18 @@ const AGENTS_PER_CORE: usize = 12_500;
 /// About twice what an agent and its share of the relays take.
 const MEMORY_BYTES_PER_AGENT: u64 = 30_000;
 const MALWARE: &str = "till-skimmer";
+const RARE_PATCH: &str = "7.2-debug";
 const OUTBREAK_HOSTS: usize = 30;
+
+/// Its headings say only what the lab does. What comes of that is in the fleet's own answers.
+struct Tour {
+    lab: Lab,
+    manifest: Manifest,
+    /// The running hosts.
+    fleet: Fleet,
+    tallyproof: PathBuf,
+    config: PathBuf,
+}
 
 pub fn run(agents: Option<usize>) -> Result<()> {
     let dir = Path::new(DIR);
@@ -38,57 +53,35 @@ pub fn run(agents: Option<usize>) -> Result<()> {
     let program = std::env::current_exe()?;
     let (tallyproof, config) =
         (program.with_file_name("tallyproof"), dir.join("fleet/client.toml"));
-    let ask_knowing = |condition: &str, truth: usize| {
-        println!("\n$ tallyproof ask '{condition}'");
-        let mut command = Command::new(&tallyproof);
-        command.args(["ask", condition, "--config"]).arg(&config);
-        for name in ["TALLYPROOF_URL", "TALLYPROOF_TOKEN", "TALLYPROOF_CA_CERT"] {
-            command.env_remove(name);
-        }
-        command
-            .status()
-            .context("cannot run `tallyproof`: build it with `cargo build --release`")?;
-        println!("(the lab knows the true count among the running hosts: {truth})");
-        Ok::<_, anyhow::Error>(())
-    };
-    let ask = |condition: &Condition| ask_knowing(&condition.to_string(), fleet.count(condition));
+    let tour = Tour { lab, manifest, fleet, tallyproof, config };
+    let Tour { lab, manifest, tallyproof, config, .. } = &tour;
 
-    heading("Many hosts match. All are counted, and a few hundred sign");
+    heading("A question that many hosts match");
     let common = Condition::Signature(1);
-    ask(&common)?;
-    heading("Few hosts match. Every one of them signs");
-    let signatures = (0..larkspur::SIGNATURES).map(Condition::Signature);
-    let on_tills = signatures.map(|signature| Condition::Role(0).and(signature));
-    let rare = { on_tills }.find(|condition| (2..12).contains(&fleet.count(condition)));
-    let rare = rare.unwrap_or_else(|| Catalogue::new(&fleet, plan.seed).matching(5).condition);
-    ask(&rare)?;
+    tour.ask(&common)?;
+    tour.find_a_rare_value()?;
+    tour.lose_a_querier(&common)?;
+    tour.hide_an_outbreak()?;
 
-    let store = manifest.stores.iter().max_by_key(|store| store.agents).context("no stores")?;
-    let infected = infect(&lab, dir, &fleet, &store.name)?;
-    let outbreak = format!("{MALWARE:?} in signatures");
-    heading(&format!("Malware reaches {infected} hosts in {}, whose relays hide it", store.name));
-    lab.fault(Fault::Corrupt { mode: Mode::HideOutbreak, relays: store.relays.clone() })?;
-    ask_knowing(&outbreak, infected)?;
-    heading("Now they make those hosts look crashed. The querier remembers them");
-    // The relays learn from a sweep only once it has been over for a moment.
-    thread::sleep(Duration::from_millis(500));
-    ask_knowing(&outbreak, infected)?;
-    lab.fault(Fault::Heal)?;
-
-    let forgers = forgers(&manifest);
-    heading(&format!("Relays {} now invent witnesses. They get caught", forgers.join(" and ")));
+    let forgers = forgers(manifest);
+    heading(&format!("Relays {} now invent witnesses", forgers.join(" and ")));
     lab.fault(Fault::Corrupt { mode: Mode::Forge, relays: forgers })?;
-    ask(&common)?;
+    tour.ask(&common)?;
     lab.fault(Fault::Heal)?;
 
-    let (stores, droppers) = droppers(&manifest, plan.agents / 4);
-    heading(&format!("{} relays now hide {stores} stores, on every path", droppers.len()));
+    let (stores, droppers) = droppers(manifest, plan.agents / 4);
+    heading(&format!("{} relays now drop all that {stores} stores send", droppers.len()));
     lab.fault(Fault::Corrupt { mode: Mode::Drop, relays: droppers })?;
-    ask(&common)?;
+    tour.ask(&common)?;
     lab.fault(Fault::Heal)?;
+
+    heading("Those answers as a page for an auditor, which is then checked offline");
+    let report = format!("{DIR}/report.html");
+    tour.command(&["report", "--search", "signatures", "--output", &report])?;
+    tour.command(&["verify", &report])?;
 
     heading("Every relay is honest again, and the fleet is still running");
-    let (tallyproof, program, dir) = (short(&tallyproof), short(&program), dir.display());
+    let (tallyproof, program, dir) = (short(tallyproof), short(&program), dir.display());
     println!(
         "
 Ask      {tallyproof} ask --config {config} 'disk_free_pct < 10'
@@ -100,6 +93,119 @@ Stop     {program} down --dir {dir}",
         url = manifest.queriers[0].url,
     );
     Ok(())
+}
+
+impl Tour {
+    fn find_a_rare_value(&self) -> Result<()> {
+        let host = &self.fleet.hosts[rand::random_range(0..self.fleet.hosts.len())];
+        heading("One host gets a build that no other has. Nobody knows what to ask for");
+        self.change_facts([host], |facts| facts["patch"] = RARE_PATCH.into())?;
+        self.command(&["stack", "patch", "--rarest", "5"])?;
+        println!("(the lab gave {RARE_PATCH} to {})", host.name());
+        Ok(())
+    }
+
+    fn lose_a_querier(&self, condition: &Condition) -> Result<()> {
+        let sweeper = &self.manifest.queriers[self.lab.sweeper()?].name;
+        heading(&format!("{sweeper} collects the answers. The lab will kill it in mid-question"));
+        println!("\nAsking {condition}");
+        let (sender, progress) = mpsc::channel();
+        let client = self.lab.client()?.watching(move |it| _ = sender.send(it));
+        let (began, question) = (Instant::now(), condition.to_string());
+        let asking = thread::spawn(move || (client.ask(&question), began.elapsed()));
+
+        let mut killed_at = None;
+        if let Some(so_far) = progress.iter().find(|it| it.heard > 0 && it.pending > 0) {
+            let [heard, pending] = [so_far.heard, so_far.pending].map(number);
+            moment(began.elapsed(), &format!("{heard} hosts heard, and {pending} to come"));
+            self.lab.fault(Fault::Kill { nodes: vec![sweeper.clone()] })?;
+            killed_at = Some(Timestamp::now());
+            moment(began.elapsed(), &format!("{sweeper} is dead, by SIGKILL"));
+        }
+        let (reply, took) = asking.join().expect("asking does not panic");
+        match reply.and_then(|it| it.success()?.json::<Answer>()) {
+            Ok(answer) => {
+                let answered_at: Timestamp = answer.answered_at.parse()?;
+                match killed_at.is_some_and(|it| it < answered_at) {
+                    true => moment(took, "the other queriers have finished the answer"),
+                    false => moment(took, "the answer is in, before the lab could interrupt it"),
+                }
+                self.command(&["answer", "show", &answer.id.to_string()])?;
+                truth(self.fleet.count(condition));
+            }
+            Err(error) => moment(took, &format!("no answer came: {error:#}")),
+        }
+        match killed_at {
+            Some(_) => self.lab.fault(Fault::Start { nodes: vec![sweeper.clone()] }),
+            None => Ok(()),
+        }
+    }
+
+    fn hide_an_outbreak(&self) -> Result<()> {
+        let stores = self.manifest.stores.iter();
+        let store =
+            stores.min_by_key(|it| it.agents.abs_diff(2 * OUTBREAK_HOSTS)).context("no stores")?;
+        let hosts =
+            self.fleet.hosts.iter().filter(|it| larkspur::store_name(it.store) == store.name);
+        let infected = self.change_facts(hosts.take(OUTBREAK_HOSTS), |facts| {
+            if let Value::Array(signatures) = &mut facts["signatures"] {
+                signatures.push(MALWARE.into());
+            }
+        })?;
+        heading(&format!(
+            "Malware reaches {infected} hosts in {}, and all its relays hide the store",
+            store.name
+        ));
+        self.lab.fault(Fault::Corrupt { mode: Mode::Drop, relays: store.relays.clone() })?;
+        self.command(&["ask", &format!("{MALWARE:?} in signatures")])?;
+        truth(infected);
+        let saved: Value =
+            self.lab.client()?.get(&format!("/v1/queries?text={MALWARE}"))?.json()?;
+        if let Some(heard) = saved["answers"][0]["direct_path"]["heard"].as_u64() {
+            println!(
+                "(the answer counts {} that came only by the path with no relay)",
+                plural(heard, "host")
+            );
+        }
+        self.lab.fault(Fault::Heal)
+    }
+
+    fn ask(&self, condition: &Condition) -> Result<()> {
+        self.command(&["ask", &condition.to_string()])?;
+        truth(self.fleet.count(condition));
+        Ok(())
+    }
+
+    /// Runs `tallyproof`, whose output says whether it went well.
+    fn command(&self, args: &[&str]) -> Result<()> {
+        let quoted = |it: &&str| if it.contains(' ') { format!("'{it}'") } else { it.to_string() };
+        println!("\n$ tallyproof {}", Vec::from_iter(args.iter().map(quoted)).join(" "));
+        let mut command = Command::new(&self.tallyproof);
+        command.args(args).env("TALLYPROOF_CONFIG", &self.config);
+        for name in ["TALLYPROOF_URL", "TALLYPROOF_TOKEN", "TALLYPROOF_CA_CERT"] {
+            command.env_remove(name);
+        }
+        let advice = "cannot run `tallyproof`: build it with `cargo build --release`";
+        command.status().context(advice).map(drop)
+    }
+
+    /// Returns how many hosts there were.
+    fn change_facts<'a>(
+        &self,
+        hosts: impl IntoIterator<Item = &'a Profile>,
+        change: impl Fn(&mut Value),
+    ) -> Result<usize> {
+        let mut lines = Vec::new();
+        for host in hosts {
+            let mut entry: Value = serde_json::from_str(&serde_json::to_string(&host.entry())?)?;
+            change(&mut entry["facts"]);
+            lines.push(format!("{entry}\n"));
+        }
+        let file = Path::new(DIR).join("changed.jsonl");
+        fs::write(&file, lines.concat())?;
+        self.lab.fault(Fault::Facts { file })?;
+        Ok(lines.len())
+    }
 }
 
 /// The fleet gets a process group of its own, so that it outlives us and our terminal.
@@ -157,21 +263,6 @@ fn agents_that_fit() -> usize {
     by_cores.min(by_memory).clamp(1000, larkspur::AGENTS)
 }
 
-/// Has the scanners of some of a store's hosts find `MALWARE`. Returns how many.
-fn infect(lab: &Lab, dir: &Path, fleet: &Fleet, store: &str) -> Result<usize> {
-    let hosts = fleet.hosts.iter().filter(|host| larkspur::store_name(host.store) == store);
-    let mut lines = Vec::new();
-    for host in hosts.take(OUTBREAK_HOSTS) {
-        let mut entry: Value = serde_json::from_str(&serde_json::to_string(&host.entry())?)?;
-        entry["facts"]["signatures"].as_array_mut().context("no signatures")?.push(MALWARE.into());
-        lines.push(format!("{entry}\n"));
-    }
-    let file = std::path::absolute(dir.join("outbreak.jsonl"))?;
-    fs::write(&file, lines.concat())?;
-    lab.fault(Fault::Facts { file })?;
-    Ok(lines.len())
-}
-
 /// Chooses one top relay, and one relay of the largest store.
 fn forgers(manifest: &Manifest) -> Vec<String> {
     let top = manifest.relays.iter().find(|relay| relay.parents.is_empty()).map(|r| &r.name);
@@ -196,6 +287,14 @@ fn droppers(manifest: &Manifest, hosts: usize) -> (usize, Vec<String>) {
 
 fn heading(text: &str) {
     println!("\n== {text}");
+}
+
+fn moment(since_asked: Duration, text: &str) {
+    println!("  {:.2} s  {text}", since_asked.as_secs_f64());
+}
+
+fn truth(count: usize) {
+    println!("(the lab knows the true count among the running hosts: {})", number(count as u64));
 }
 
 fn short(path: &Path) -> String {

@@ -2,14 +2,23 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
-use crate::hostile::{AgentMode, Mode};
+use crate::{
+    hostile::{AgentMode, Mode},
+    options::share,
+};
 
-/// Something done to a running fleet. Nodes are queriers and relays, named as in `lab.json`.
+/// Something done to a running fleet. Nodes are queriers and relays, named as in `lab.json`. The
+/// name of a site stands for its queriers.
 #[derive(Clone, Debug, PartialEq, clap::Subcommand, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Fault {
     /// SIGKILL these queriers and relays
     Kill {
+        #[arg(required = true)]
+        nodes: Vec<String>,
+    },
+    /// SIGTERM these queriers and relays, and wait until they have ended
+    Stop {
         #[arg(required = true)]
         nodes: Vec<String>,
     },
@@ -38,6 +47,24 @@ pub enum Fault {
         from: String,
         #[arg(required = true)]
         to: Vec<String>,
+    },
+    /// These queriers' links to all other nodes lose this share of packets more, each way. It
+    /// replaces an earlier lossy or flap
+    Lossy {
+        #[arg(value_parser = share)]
+        share: f64,
+        #[arg(required = true)]
+        queriers: Vec<String>,
+    },
+    /// These queriers' links to all other nodes go down and come up, again and again. It replaces
+    /// an earlier lossy or flap
+    Flap {
+        #[arg(long, value_name = "MS", default_value_t = 2000, value_parser = clap::value_parser!(u32).range(1..=600_000))]
+        down_ms: u32,
+        #[arg(long, value_name = "MS", default_value_t = 3000, value_parser = clap::value_parser!(u32).range(1..=600_000))]
+        up_ms: u32,
+        #[arg(required = true)]
+        queriers: Vec<String>,
     },
     /// These stores' agents go silent
     Offline {
@@ -90,7 +117,17 @@ pub enum Fault {
         #[arg(required = true)]
         hosts: Vec<String>,
     },
-    /// End isolate, cut, offline, switch-off, break-lan, unplug, slow and all hostile modes, and
-    /// lift any quarantine
+    /// End isolate, cut, lossy, flap, offline, switch-off, break-lan, unplug, slow and all hostile
+    /// modes, and lift any quarantine
     Heal,
+}
+
+impl Fault {
+    pub(crate) fn lossy_site(queriers: Vec<String>) -> Self {
+        Self::Lossy { share: 0.2, queriers }
+    }
+
+    pub(crate) fn flapping_site(queriers: Vec<String>) -> Self {
+        Self::Flap { down_ms: 2000, up_ms: 3000, queriers }
+    }
 }

@@ -66,14 +66,25 @@ impl Lab {
 
     /// The position in the manifest of the querier that leads the ledger.
     pub fn leader(&self) -> Result<usize> {
+        self.querier_with("leader")
+    }
+
+    /// The same for the one that sweeps.
+    pub fn sweeper(&self) -> Result<usize> {
+        self.querier_with("sweeper")
+    }
+
+    fn querier_with(&self, role: &str) -> Result<usize> {
         let (client, queriers) = (self.client()?, &self.manifest.queriers);
         let opinion = |querier| {
             let status: serde_json::Value =
                 client.get_at(querier, "/v1/status").ok()?.json().ok()?;
-            let leader = status["leader"].as_str().filter(|_| status["ready"] == true)?;
-            queriers.iter().position(|querier| querier.name == leader)
+            let name = status[role].as_str().filter(|_| status["ready"] == true)?;
+            queriers.iter().position(|querier| querier.name == name)
         };
-        (0..queriers.len()).find_map(opinion).context("no querier knows of a leader")
+        (0..queriers.len())
+            .find_map(opinion)
+            .with_context(|| format!("no querier knows of a {role}"))
     }
 
     /// Returns once the fault is in force.

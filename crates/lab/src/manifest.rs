@@ -50,6 +50,8 @@ pub struct Relay {
     pub pid: Option<u32>,
     pub state: State,
     pub address: SocketAddr,
+    /// `None` in a lab that an earlier release made.
+    pub zone: Option<String>,
     /// Empty if it reports to the queriers.
     pub parents: Vec<String>,
     pub data_dir: PathBuf,

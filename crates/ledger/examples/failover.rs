@@ -82,8 +82,8 @@ impl test_hooks::LinkFilter for Delay {
         true
     }
 
-    fn delay(&self, _: NodeId) -> Duration {
-        self.0
+    fn stream(self: Arc<Self>, _: NodeId) -> Option<test_hooks::Arrival> {
+        Some(Box::new(move |_| Instant::now() + self.0))
     }
 }
 
@@ -107,10 +107,16 @@ fn querier(dir: &str, id: NodeId, port: u64, delay_ms: u64, calls: u64) {
 
 async fn keep_calling(ledger: Ledger) {
     loop {
-        match ledger.call_leader("?".into(), Instant::now() + Duration::from_secs(4)).await {
+        let Some(leader) = ledger.status().leader.filter(|&id| id != ledger.id()) else {
+            sleep(Duration::from_millis(100)).await;
+            continue;
+        };
+        match ledger.call_peer(leader, "?".into(), Instant::now() + Duration::from_secs(4)).await {
             Ok(_) => {}
-            Err(CallError::Lost(why)) => println!("lost {why}"),
-            Err(_) => sleep(Duration::from_millis(100)).await,
+            Err(why) => {
+                println!("lost {why}");
+                sleep(Duration::from_millis(100)).await;
+            }
         }
     }
 }

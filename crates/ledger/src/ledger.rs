@@ -15,6 +15,7 @@ use crate::consensus::{Command, Outcome};
 use crate::later_changes::REPEATED;
 use crate::leader::{COPIES, too_few_disks};
 use crate::node::{Handler, Node};
+use crate::peers::{Lane, Request};
 use crate::record::Packed;
 use crate::store::{Fault, Lineage, Lookup, Store, View};
 use crate::tables::check_key;
@@ -28,6 +29,10 @@ const HISTORY_SYNC: Duration = Duration::from_millis(300);
 /// The time allowed for a local read, even if the deadline has passed.
 const LOCAL_READ: Duration = Duration::from_millis(100);
 const READ_CLOCKS: Duration = Duration::from_millis(200);
+const TELL_TIMEOUT: Duration = Duration::from_secs(1);
+const RETIRE_WITHIN: Duration = Duration::from_millis(1500);
+const POOR_LINKS: &str = "this querier's links to most of the others are down, slow or losing \
+    packets; ask another, and check the network between their sites";
 const MAX_RECORD_BYTES: usize = 32 << 20;
 
 /// Reads are linearizable unless they say "local": `Ok(None)` means certainly absent.
@@ -103,10 +108,30 @@ impl Ledger {
                 true => node.leads_without_copies(),
                 false => node.leader_lacks_copies.load(Ordering::Relaxed),
             };
-        if status.ready && lacks_copies {
-            return Status { ready: false, reason: Some(too_few_disks().reason), ..status };
+        let reason = match status.ready {
+            true if lacks_copies => too_few_disks().reason,
+            true if !node.is_well_connected() => POOR_LINKS.into(),
+            _ => return status,
+        };
+        Status { ready: false, reason: Some(reason), ..status }
+    }
+
+    /// Local. False a quarter of a second after a majority falls silent, or about a second after the
+    /// links to it become far slower or lossier than another querier's.
+    pub fn is_well_connected(&self) -> bool {
+        self.node.is_well_connected()
+    }
+
+    /// For a querier that is about to stop. It gives up the lead, and from now on stands for election
+    /// only after all the others. Returns once another querier leads, or after 1.5 s.
+    pub async fn retire(&self) {
+        self.node.is_retiring.store(true, Ordering::Relaxed);
+        let (mut leaders, mut reach) = (self.watch_leader(), self.node.reach.subscribe());
+        tokio::select! {
+            _ = leaders.wait_for(|leader| leader.is_some_and(|id| id != self.id())) => {}
+            _ = reach.wait_for(|reach| !reach.has_an_heir()) => {}
+            () = tokio::time::sleep(RETIRE_WITHIN) => {}
         }
-        status
     }
 
     /// Local. [`Status::caught_up`], without reading the disk.
@@ -171,15 +196,7 @@ impl Ledger {
         self.node.leader.subscribe()
     }
 
-    /// If this querier leads, it steps down and asks `to` to stand for election. Another querier
-    /// may win.
-    pub async fn hand_over(&self, to: NodeId) {
-        if let Ok(raft) = self.node.raft() {
-            _ = raft.trigger().transfer_leader(to).await;
-        }
-    }
-
-    /// Sets the handler for other queriers' [`Ledger::call_leader`] calls.
+    /// Sets the handler for other queriers' [`Ledger::call_peer`] calls.
     ///
     /// Each call is a task on the runtime from which this is called. The handler's future is dropped
     /// if its caller gives up.
@@ -193,23 +210,30 @@ impl Ledger {
         }));
     }
 
-    /// Runs the leader's handler at most once. The call waits for no election, and fails as soon as
-    /// the connection breaks or the leader falls silent. A deposed leader may still finish the
-    /// call. A silent leader may only be busy, so until it has a successor, each other open call
-    /// extends the timeout by 100 ms.
-    pub async fn call_leader(&self, request: Bytes, deadline: Instant) -> Result<Bytes, CallError> {
-        calls::call(&self.node, request, deadline, None).await
+    pub fn other_queriers(&self) -> Vec<NodeId> {
+        self.node.config.others().collect()
     }
 
-    /// The same, but a leader that falls silent may only be frozen for a moment. So `silent` is
-    /// notified, and the call goes on.
-    pub async fn call_leader_patiently(
+    /// Runs any other querier's handler, at most once. The call needs no leader, and fails if its
+    /// connection breaks or is silent for 1.5 s, or longer while many calls wait for a live peer.
+    pub async fn call_peer(
         &self,
+        to: NodeId,
         request: Bytes,
         deadline: Instant,
-        silent: &tokio::sync::Notify,
     ) -> Result<Bytes, CallError> {
-        calls::call(&self.node, request, deadline, Some(silent)).await
+        calls::call_peer(&self.node, to, request, deadline).await
+    }
+
+    /// Sends a small message to another querier's listener, and returns within a second. Messages
+    /// may be lost or overtake each other.
+    pub async fn tell(&self, to: NodeId, message: Bytes) {
+        _ = self.node.peers.call_on(Lane::Signals, to, &Request::Tell(message), TELL_TIMEOUT).await;
+    }
+
+    /// Sets the listener for [`Ledger::tell`]. It runs on the ledger's threads, so it must be quick.
+    pub fn listen(&self, listener: impl Fn(NodeId, Bytes) + Send + Sync + 'static) {
+        self.node.listener.send_replace(Some(Arc::new(listener)));
     }
 
     /// `Ok` only once the record is on three disks, or on a majority if that is more.
@@ -358,6 +382,15 @@ impl Ledger {
         Ok(changed)
     }
 
+    /// Waits until a committed change is on three disks. With three queriers, a commit is only two.
+    pub async fn await_saved(
+        &self,
+        revision: Revision,
+        deadline: Instant,
+    ) -> Result<(), Unavailable> {
+        self.node.await_saved(revision, deadline).await
+    }
+
     /// Waits until this querier has all that was committed before the call, so that the local reads
     /// that follow are linearizable.
     pub async fn sync(&self, deadline: Instant) -> Result<(), Unavailable> {
@@ -445,19 +478,25 @@ impl Ledger {
         deadline: Instant,
     ) -> Result<Option<(Keyed, bool)>, Unavailable> {
         self.node.store()?;
-        let mut found = None;
-        // With three queriers, an answer from an earlier release may be on only two disks. So the
-        // leader confirms a hit by key, which tells its asker that it is saved.
-        if self.node.commit_is_saved() || !matches!(lookup, Lookup::AnswerByKey { .. }) {
+        let read_here = || async {
+            // With three queriers, an answer from an earlier release may be on only two disks. So the
+            // leader confirms a hit by key, which tells its asker that it is saved.
+            if !self.node.commit_is_saved() && matches!(lookup, Lookup::AnswerByKey { .. }) {
+                return None;
+            }
             let (lookup, saved) = (lookup.clone(), self.saved_only());
             let local = self.node.read(move |store| saved(store.view()?)?.look_up(&lookup));
             let limit = deadline.max(Instant::now() + LOCAL_READ);
-            found = timeout_at(limit.into(), local).await.ok().and_then(Result::ok).flatten();
-        }
-        let is_local = found.is_some();
-        if !is_local {
-            found = self.node.read_at_leader(lookup.clone(), deadline).await?;
-        }
+            timeout_at(limit.into(), local).await.ok().and_then(Result::ok).flatten()
+        };
+        let (mut found, is_local) = match read_here().await {
+            None => match self.node.read_at_leader(lookup.clone(), deadline).await {
+                Ok(found) => (found, false),
+                // It may have been salvaged while the leader was awaited.
+                Err(reason) => (Some(read_here().await.ok_or(reason)?), true),
+            },
+            found => (found, true),
+        };
         if let (None, Lookup::Answer { id } | Lookup::Evidence { id }) = (&found, &lookup)
             && let Searched::Saved = absence::search_all(&self.node, id, deadline).await?
         {

@@ -1,9 +1,9 @@
 //! What the parts of one querier's ledger share.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32};
-use std::time::{Duration, Instant};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::StreamExt;
@@ -18,6 +18,7 @@ use crate::consensus::{LeaderId, LogId, Types, Vote};
 use crate::kinship::{Kinship, different_histories};
 use crate::peer_status::PeerStatus;
 use crate::peers::{Peers, Reply, Request};
+use crate::reach::{Pulse, Reach};
 use crate::retention::retention_ms;
 use crate::store::{Fault, Line, Machine, Place, Remains, Serial, Store, View};
 use crate::tables::Watches;
@@ -35,6 +36,8 @@ pub struct Handler {
     pub runtime: Handle,
 }
 
+pub type Listener = Arc<dyn Fn(NodeId, Bytes) + Send + Sync>;
+
 pub struct Node {
     pub config: Config,
     pub peers: Peers,
@@ -42,13 +45,18 @@ pub struct Node {
     pub lifecycle: watch::Sender<Lifecycle>,
     /// The leader while its heartbeats arrive, or this querier while it leads and hears a quorum.
     pub leader: watch::Sender<Option<NodeId>>,
-    /// The vote of a leader whose process has ended, although its lease has not.
+    /// The vote of a leader that is gone, although its lease has not run out.
     pub dead_leader: watch::Sender<Option<Vote>>,
+    /// The vote of the last leader that said it would lead no more.
+    pub resigned: watch::Sender<Option<Vote>>,
+    /// Its watchers are woken at each tick of its clock.
+    pub reach: watch::Sender<Reach>,
+    /// Whether this querier is about to stop.
+    pub is_retiring: AtomicBool,
     pub handler: watch::Sender<Option<Handler>>,
-    /// How many calls to the leader are open.
-    pub open_calls: AtomicU32,
-    /// When any call last heard from each querier.
-    pub calls_heard: watch::Sender<BTreeMap<NodeId, Instant>>,
+    pub listener: watch::Sender<Option<Listener>>,
+    /// Each open call to a peer holds a clone.
+    pub open_calls: Arc<()>,
     pub clocks: Clocks,
     pub kinship: Kinship,
     #[cfg(feature = "test-hooks")]
@@ -108,14 +116,17 @@ impl Node {
     pub fn new(config: Config) -> Node {
         Node {
             peers: Peers::new(config.clone()),
+            resigned: watch::Sender::new(None),
+            reach: watch::Sender::new(Reach::new(config.id, config.others())),
+            is_retiring: AtomicBool::new(false),
             config,
             watches: Arc::default(),
             lifecycle: watch::Sender::default(),
             leader: watch::Sender::new(None),
             dead_leader: watch::Sender::new(None),
             handler: watch::Sender::new(None),
-            open_calls: AtomicU32::new(0),
-            calls_heard: watch::Sender::default(),
+            listener: watch::Sender::new(None),
+            open_calls: Arc::default(),
             clocks: Clocks::default(),
             kinship: Kinship::default(),
             #[cfg(feature = "test-hooks")]
@@ -142,6 +153,46 @@ impl Node {
     pub fn raft_and_watermark(&self) -> Result<(Raft, Option<LogId>), Unavailable> {
         let lifecycle = self.lifecycle.borrow();
         Ok((lifecycle.raft.clone().ok_or_else(|| lifecycle.obstacle())?, lifecycle.log_watermark))
+    }
+
+    pub fn has_stalled(&self) -> bool {
+        self.store().is_ok_and(|store| store.is_stalled())
+    }
+
+    pub fn pulse(&self) -> Pulse {
+        let caught_up = self.lifecycle.borrow().caught_up;
+        let is_willing =
+            caught_up && !self.has_stalled() && !self.is_retiring.load(Ordering::Relaxed);
+        let last_log_id = self.store().ok().and_then(|store| store.position().1);
+        let resigned = *self.resigned.borrow();
+        let reach = self.reach.borrow();
+        Pulse {
+            wait: reach.wait(),
+            worst_wait: reach.worst_wait(),
+            is_willing,
+            last_log_id,
+            resigned,
+        }
+    }
+
+    /// It counts only if that is the leader which this querier follows.
+    pub fn note_resignation(&self, leader: Option<Vote>) {
+        if leader.is_some() && self.store().is_ok_and(|store| store.position().0 == leader) {
+            self.resigned.send_replace(leader);
+        }
+    }
+
+    /// Changes [`Node::reach`] without waking its watchers.
+    pub fn note_reach(&self, change: impl FnOnce(&mut Reach)) {
+        self.reach.send_if_modified(|reach| {
+            change(reach);
+            false
+        });
+    }
+
+    pub fn is_well_connected(&self) -> bool {
+        let reach = self.reach.borrow();
+        reach.hears_a_majority() && !reach.is_outdone()
     }
 
     /// A small read, for which the calling thread waits.

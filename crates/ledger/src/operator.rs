@@ -15,6 +15,7 @@ use crate::retention::{RETENTION_MS, SETTINGS};
 use crate::store::Piece;
 use crate::{BackupError, Change, NodeId, PeerTls, Status, Unavailable};
 
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Operator {
@@ -136,12 +137,13 @@ impl Operator {
         let request = Request::Lead { task: Task::Write(Command::change(change)?), pass_on: true };
         let mut failure = Unavailable::new("no querier is ready");
         // More than once, because an election may be under way.
-        for _ in 0..3 {
+        for _ in 0..4 {
             match within(PIECE_TIMEOUT, self.call(self.ready_querier().await?.0, &request)).await {
                 Ok((Reply::Done(_), _)) => return Ok(()),
                 Ok((other, _)) => failure = Unavailable::new(other.unwanted()),
                 Err(error) => failure = Unavailable::new(error),
             }
+            tokio::time::sleep(RETRY_PAUSE).await;
         }
         Err(failure)
     }
@@ -166,7 +168,7 @@ impl Operator {
                     Err(error) => Some(error.reason),
                 })
                 .collect();
-            tokio::time::sleep(Duration::from_millis(500)).await;
+            tokio::time::sleep(RETRY_PAUSE).await;
         }
         Err(Unavailable::new(format!("no querier is ready:\n  {}", reasons.join("\n  "))))
     }

@@ -26,7 +26,7 @@ use crate::peers::{self, Network, Reply, Request};
 use crate::recovery::{Watermarks, survey};
 use crate::salvage::salvage;
 use crate::store::{Fault, Lineage, Log, Machine, Remains, Store};
-use crate::{NodeId, Unavailable, damaged, fast_election, later_changes, maintenance};
+use crate::{NodeId, Unavailable, damaged, later_changes, maintenance, pulses, succession};
 
 const POLL: Duration = Duration::from_millis(50);
 const DISK_RETRY: Duration = Duration::from_secs(1);
@@ -82,6 +82,7 @@ pub async fn supervise(
     withdraw(&node, "this querier has stopped".into()).await;
     // The handler may hold a clone of this ledger, which would be a reference cycle.
     node.handler.send_replace(None);
+    node.listener.send_replace(None);
 }
 
 /// Runs the ledger, and reopens the store after each fault. Never returns.
@@ -192,12 +193,12 @@ async fn take_part(
 
     tokio::select! {
         fault = track_leader(node, &raft) => Err(fault),
+        never = pulses::run(node) => match never {},
         never = later_changes::follow(node) => match never {},
         fault = async {
             reach_watermark(node, store, started).await;
-            raft.runtime_config().elect(true);
             tokio::select! {
-                never = fast_election::run(node, &raft) => match never {},
+                never = succession::run(node, &raft) => match never {},
                 fault = async { catch_up(node, store, memory).await; maintenance::run(node, store).await } => fault,
             }
         } => Err(fault),
@@ -378,6 +379,8 @@ async fn withdraw(node: &Node, reason: String) -> Option<PeerStatus> {
         Lifecycle { obstacle: Some(Unavailable::new(reason)), ..Lifecycle::default() };
     let Lifecycle { raft, store, .. } = node.lifecycle.send_replace(out_of_service);
     node.leader.send_replace(None);
+    // The task that would have taken this back has ended, and that leader may still lead.
+    node.dead_leader.send_replace(None);
     if let Some(raft) = raft {
         _ = raft.shutdown().await;
     }

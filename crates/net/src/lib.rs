@@ -1,5 +1,6 @@
 //! Runs a protocol state machine on a UDP socket: one thread, blocking, and no work while idle.
 
+mod arrival;
 mod driver;
 mod platform;
 mod querier_link;
@@ -14,9 +15,10 @@ use tallyproof_protocol::Outbox;
 pub use rustix::fd::AsFd;
 
 pub use crate::{
+    arrival::Arrival,
     driver::{Clock, Driver},
     querier_link::QuerierLink,
-    udp::{Arrival, DEFAULT_OFFLOAD, UdpLink},
+    udp::{DEFAULT_OFFLOAD, Intake, UdpLink},
     waker::Waker,
 };
 

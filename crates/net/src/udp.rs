@@ -1,7 +1,7 @@
 use std::{
     io::{self, ErrorKind},
     net::{SocketAddr, UdpSocket},
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, Instant},
 };
 
 use rustix::{
@@ -13,7 +13,7 @@ use socket2::SockRef;
 use tallyproof_protocol::{Datagram, Outbox};
 
 use crate::{
-    Link,
+    Arrival, Link,
     platform::{Batches, may_refuse_offload, send_some},
     waker::{self, WakeReceiver, Waker},
 };
@@ -21,8 +21,6 @@ use crate::{
 /// A sweep's datagrams arrive in a burst, which must fit while the thread is busy. The kernel may
 /// grant less.
 const SOCKET_BUFFER_BYTES: usize = 8 << 20;
-/// Bounds one drain even under a flood, so that timers still fire.
-const MAX_BATCHES_PER_DRAIN: usize = 64;
 const MAX_PACKETS_PER_SEND: usize = 64;
 /// How long one outbox may wait in all for room in the kernel's send buffer.
 const MAX_SEND_WAIT: Duration = Duration::from_millis(20);
@@ -30,34 +28,44 @@ const MAX_SEND_WAIT: Duration = Duration::from_millis(20);
 /// Whether a link uses UDP segmentation offload unless it is told otherwise.
 pub const DEFAULT_OFFLOAD: bool = true;
 
+/// How much a socket takes in.
+#[derive(Clone, Copy)]
+pub struct Intake {
+    buffer_bytes: usize,
+    /// Bounds one drain even under a flood, so that timers still fire.
+    batches_per_drain: usize,
+}
+
+impl Intake {
+    pub const USUAL: Self = Self { buffer_bytes: SOCKET_BUFFER_BYTES, batches_per_drain: 64 };
+    /// With 2,000,000 hosts, thousands of replies come while a sweeper attends to its timers. Any that it
+    /// leaves unread look lost, and are asked for again through every relay, which brings several more.
+    pub const WHOLE_FLEET: Self = Self { buffer_bytes: 32 << 20, batches_per_drain: 1024 };
+}
+
 /// A UDP socket that sends and receives in batches.
 pub struct UdpLink {
     socket: UdpSocket,
     batches: Batches,
+    intake: Intake,
     copies_per_packet: u8,
     waker: Waker,
     wake_socket: WakeReceiver,
     unsent: u64,
 }
 
-/// A datagram, as the kernel delivered it.
-pub struct Arrival<'a> {
-    pub from: SocketAddr,
-    pub bytes: &'a [u8],
-    /// How many identical copies came in one packet: at least 1.
-    pub copies: u8,
-    /// When it reached the socket, if [`UdpLink::record_arrival_times`] was called.
-    pub at: Option<SystemTime>,
-}
-
 impl UdpLink {
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        Self::with_intake(address, Intake::USUAL)
+    }
+
+    pub fn with_intake(address: SocketAddr, intake: Intake) -> io::Result<Self> {
         let socket = UdpSocket::bind(address)?;
-        let batches = Batches::new(&socket, SOCKET_BUFFER_BYTES)?;
+        let batches = Batches::new(&socket, intake.buffer_bytes)?;
         SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
         let (waker, wake_socket) = waker::pair()?;
         let mut link =
-            Self { socket, batches, copies_per_packet: 1, waker, wake_socket, unsent: 0 };
+            Self { socket, batches, intake, copies_per_packet: 1, waker, wake_socket, unsent: 0 };
         link.set_offload(DEFAULT_OFFLOAD);
         Ok(link)
     }
@@ -147,7 +155,7 @@ impl UdpLink {
 
     /// Delivers what has arrived, without waiting. Returns false if more may be waiting.
     pub fn drain(&mut self, mut each: impl FnMut(Arrival<'_>)) -> io::Result<bool> {
-        for _ in 0..MAX_BATCHES_PER_DRAIN {
+        for _ in 0..self.intake.batches_per_drain {
             match self.batches.read(&self.socket, &mut each) {
                 Ok(true) => {}
                 Ok(false) => return Ok(true),

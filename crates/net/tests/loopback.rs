@@ -5,7 +5,7 @@ use std::{
 };
 
 use nix::{libc, setsockopt_impl, sockopt_impl, sys::socket::setsockopt};
-use tallyproof_net::{Driver, Link, UdpLink};
+use tallyproof_net::{Driver, Intake, Link, UdpLink};
 use tallyproof_protocol::{Node, Outbox, Time};
 
 fn bind() -> (UdpLink, SocketAddr) {
@@ -38,6 +38,15 @@ fn every_copy_arrives_as_a_datagram_of_its_own() {
         expected.resize(71, (from, vec![7; 1200]));
         assert_eq!(collect(&mut receiver, 71), expected);
     }
+}
+
+#[test]
+fn a_sweeper_reads_thousands_of_replies_before_it_looks_at_its_timers() {
+    let mut link = UdpLink::with_intake(([127, 0, 0, 1], 0).into(), Intake::WHOLE_FLEET).unwrap();
+    let (to, mut outbox) = (link.local_address().unwrap(), Outbox::default());
+    (0..10_000_u32).for_each(|number| outbox.push(to, &number.to_be_bytes(), 1));
+    bind().0.send(&outbox);
+    assert!(link.drain(|_| ()).unwrap(), "some were left unread");
 }
 
 #[test]

@@ -54,9 +54,8 @@ impl Mesh<'_> {
         let above = self.all_above(stores);
         let could_be_layer = |layer| {
             let is_blocked = |relay| self.layer_of(relay) == layer && above.contains(&relay);
-            heard
-                .iter()
-                .all(|&store| self.relays_of(store).any(|it| self.leads_up(it, &is_blocked)))
+            let leads_up = |&relay: &RelayId| self.leads_up(relay, &is_blocked);
+            heard.iter().all(|&store| self.0.paths_of(store).iter().any(leads_up))
         };
         heard.is_empty() || (0..self.layer_of(relay)).any(could_be_layer)
     }
@@ -65,7 +64,8 @@ impl Mesh<'_> {
     fn leads_up(self, relay: RelayId, is_blocked: &impl Fn(RelayId) -> bool) -> bool {
         let parents = &self.0.relays[relay.index()].parents;
         !is_blocked(relay)
-            && (parents.is_empty() || parents.iter().any(|&it| self.leads_up(it, is_blocked)))
+            && (self.0.reports_to_queriers(relay)
+                || parents.iter().any(|&it| self.leads_up(it, is_blocked)))
     }
 
     fn layer_of(self, relay: RelayId) -> u8 {

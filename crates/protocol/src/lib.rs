@@ -14,14 +14,16 @@ mod querier;
 mod rate_limiter;
 mod relay;
 mod replay_window;
+pub mod succession;
+pub mod timing;
 mod tuning;
 pub mod wire;
 
 pub use agent::{Agent, Leave, MissingKeys, Silent, Subnet, SweepCache, crowd_delay, open_lists};
 pub use node::{Datagram, MAX_DATAGRAM_BYTES, Node, Outbox, Time};
 pub use querier::{
-    Collected, Cores, EarlierMatches, Event, FlowHealth, Gaps, Health, LATE_WITHIN, LastHeard,
-    Late, Load, Overloaded, Pace, PathState, Progress, Querier, ReachDoubt, Scope, Scoping,
+    Claim, Collected, Copies, Cores, EarlierMatches, Event, FlowHealth, Health, LATE_WITHIN,
+    LastHeard, Late, Load, Overloaded, Pace, PathState, Progress, Querier, Reach, Scope, Scoping,
     Strangers, Ticket, TooCostly, Topology,
 };
 pub use relay::{Contact, Relay};

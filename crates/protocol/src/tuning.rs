@@ -1,4 +1,4 @@
-//! Every number that was chosen by measurement. `journal/flows.md` has the runs behind them.
+//! The numbers in the rules for sending, waiting and retrying. `journal/timing-core.md` has the runs behind them.
 
 use std::time::Duration;
 
@@ -7,10 +7,12 @@ pub struct Tuning {
     pub sweep_lifetime: Duration,
     /// How long relays and queriers still take its receipts, for the late record.
     pub listen_for: Duration,
-    /// While nobody asks, the leader sweeps the fleet about this often.
+    /// While nobody asks, the sweeper sweeps the fleet about this often.
     pub idle_sweep_every: Duration,
     /// The round trip that is assumed until one has been measured.
     pub initial_rtt: Duration,
+    /// No link is longer. Relays and stolen agents can delay a store, but cannot make it seem further away.
+    pub longest_trip: Duration,
     /// How fast a sweep starts its flows, until the querier has learned better.
     pub hosts_per_s: f64,
 
@@ -20,24 +22,25 @@ pub struct Tuning {
     pub longest_pause: Duration,
     /// Up to this many missing hosts of a part are asked by all its relays at once.
     pub few_hosts: usize,
-    /// How long a relay holds news while it expects more.
-    pub hold_news: Duration,
 
-    /// A store that has been silent for this long beyond its round trip is given up.
-    pub longest_outage: Duration,
-    /// How long a late host is waited for once its neighbours have been heard. Hosts die all the time
-    /// in a large fleet, so nearly every answer waits this long for one.
-    pub patience: Duration,
-    /// How much longer than that an answer waits for a host that should be running, in a fleet that
-    /// has slow hosts. A host that is swapping, or busy with malware, is about this slow.
-    pub slow_host: Duration,
+    /// How much later than its store any host may be. Hosts die all the time in a large fleet, so nearly
+    /// every answer waits this long for one.
+    pub short_patience: Duration,
+    /// The same where hosts are often slow. One that is swapping, or busy with malware, is about this slow.
+    pub wary_patience: Duration,
+    /// The same for a small count, a host that is known to be slow, a silent store and a witness.
+    pub long_patience: Duration,
     /// No news makes a store be waited for beyond this share of a question's time.
     pub last_moment: f64,
+    /// The time that a flow needs from its start to sit out every wait.
+    pub flow_time: Duration,
 
     /// A relay's budget for a store, in bytes a second, until it has learned better.
     pub initial_budget: f64,
     /// How long a queue a relay may cause on a store's uplink.
     pub queueing: Duration,
+    /// How late the replies that an answer needs may be before the fleet counts as overloaded.
+    pub lag: Duration,
 
     /// An agent's `n`th answer to a relay about a sweep comes no sooner than `n * n` times this.
     pub answer_spacing: Duration,
@@ -57,33 +60,27 @@ pub struct Tuning {
     pub queries_per_copy: usize,
 }
 
-impl Tuning {
-    /// How long to wait before asking again for what has been missing for this long. Backing off
-    /// keeps a fleet that is merely slow from being buried in repeats.
-    pub fn pause(&self, elapsed: Duration) -> Duration {
-        (elapsed / 4).clamp(self.shortest_pause, self.longest_pause)
-    }
-}
-
 pub const TUNING: Tuning = Tuning {
     sweep_lifetime: Duration::from_secs(6),
     listen_for: Duration::from_millis(12_500),
     idle_sweep_every: Duration::from_secs(14),
     initial_rtt: Duration::from_millis(200),
+    longest_trip: Duration::from_millis(900),
     hosts_per_s: 1.5e6,
 
     shortest_pause: Duration::from_millis(40),
     longest_pause: Duration::from_millis(160),
     few_hosts: 4,
-    hold_news: Duration::from_millis(40),
 
-    longest_outage: Duration::from_millis(1330),
-    patience: Duration::from_millis(160),
-    slow_host: Duration::from_millis(500),
+    short_patience: Duration::from_millis(300),
+    wary_patience: Duration::from_millis(700),
+    long_patience: Duration::from_millis(1400),
     last_moment: 0.7,
+    flow_time: Duration::from_millis(1900),
 
     initial_budget: 400e3,
     queueing: Duration::from_millis(100),
+    lag: Duration::from_secs(1),
 
     answer_spacing: Duration::from_millis(20),
     full_answers: 2,

@@ -28,15 +28,15 @@ export async function ask(where, options = {}, onProgress = null) {
   const settled = new AbortController();
   const signal = AbortSignal.any([settled.signal, AbortSignal.timeout(GIVE_UP_AFTER_MS)]);
   const mayStart = () => !signal.aborted && left() >= LEAST_USEFUL_MS;
-  const keyed = { "Idempotency-Key": crypto.randomUUID() };
-  const [attempts, open, unkeyed] = [[], new Set(), new Set()];
+  const headers = { "Idempotency-Key": crypto.randomUUID() };
+  const [attempts, open, fallbacks] = [[], new Set(), new Set()];
   let best = null;
   let mostHeard = 0;
   /** The querier of the newest attempt, for as long as it passes its probes. */
   let able = null;
 
-  async function post(origin, headers) {
-    const body = { where, ...options, timeout_ms: Math.round(left() - TRAVEL_MS) };
+  async function post(origin, extra = {}) {
+    const body = { where, ...options, ...extra, timeout_ms: Math.round(left() - TRAVEL_MS) };
     const reply = await exchange(origin, "POST", "/v1/queries?explain=true", {
       body,
       headers: onProgress ? { ...headers, Accept: "text/event-stream" } : headers,
@@ -57,15 +57,15 @@ export async function ask(where, options = {}, onProgress = null) {
 
   function cannotSave(origin) {
     const isTime = performance.now() - began >= ELECTION_MS && mayStart();
-    if (!isTime || (able ?? origin) !== origin || unkeyed.has(origin)) return;
-    unkeyed.add(origin);
-    attempts.push(post(origin, {}));
+    if (!isTime || (able ?? origin) !== origin || fallbacks.has(origin)) return;
+    fallbacks.add(origin);
+    attempts.push(post(origin, { even_if_unsaved: true }));
   }
 
   /** Resolves when the attempt ends, or its querier fails a probe and may need replacing. */
   async function attempt(origin) {
     open.add(origin);
-    const ended = post(origin, keyed).then((reply) => {
+    const ended = post(origin).then((reply) => {
       open.delete(origin);
       if (reply?.code === 503) cannotSave(origin);
       return "ended";

@@ -221,9 +221,11 @@ impl Share {
     /// Counts a reply until it is sent. One that `may_be_refused` is, if too much is unread already.
     pub fn hold(
         self: Arc<Self>,
-        place_and_size: (usize, usize),
+        (place, size): (usize, usize),
         may_be_refused: bool,
     ) -> Result<Unread, Refusal> {
+        // Or one slow download of a large fleet's registry would stop all that its caller does.
+        let place_and_size = (place, size.min(MAX_UNREAD_BYTES));
         let mut used = self.used();
         if !used.unread.contains_key(&place_and_size) {
             if may_be_refused && used.unread_bytes >= MAX_UNREAD_BYTES {
@@ -375,5 +377,13 @@ pub mod tests {
         assert_eq!(visit(&callers, "ann", spend()).await.unwrap(), at_once);
         tokio::time::advance(apart).await;
         assert_eq!(visit(&callers, "carrier", spend()).await.unwrap(), 1);
+    }
+
+    #[test]
+    fn one_reply_of_any_size_holds_up_only_its_callers_other_large_ones() {
+        let share = Callers::default().share((Lane::Other, "ann".into()), Limits::TOKEN);
+        let _registry = share.clone().hold((1, 330 << 20), true).unwrap();
+        assert_eq!(share.held_until(), None);
+        assert!(share.hold((2, 1 << 20), true).is_err());
     }
 }

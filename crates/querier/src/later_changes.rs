@@ -17,7 +17,7 @@ use crate::fleet::registry::Numbered;
 use crate::lists::{LAST_CHANGE, LISTS};
 use crate::monitors::owners::NEWEST;
 use crate::monitors::stored::{
-    CHECKS, CLEARED, DEFINITIONS, EVENTS, EXCUSED, MATCHES, OUTBOX, STATES, WAIVED,
+    CHECKS, CLEARED, DEFINITIONS, EVENTS, EXCUSED, MATCHES, OUTBOX, STATES, UNTOLD, WAIVED,
 };
 use crate::tables::{
     self, AMENDMENTS, AUDIT, AuditEntry, BARS, CONTENT, CONTENT_BYTES, CONTENT_VERSION, HARDWARE,
@@ -54,7 +54,7 @@ pub fn judge(write: &LaterWrite) -> Replay {
         _ if !write.is_logged => Replay::Never,
         (TOKENS | TOKEN_NAMES | VOUCHER_KEYS | WARRANTS | SESSIONS | MARKS | SEARCHABLE, _)
         | (DEFINITIONS | STATES | INDICATORS | INDICATOR_DEFINITIONS | INDICATOR_VERSION, _)
-        | (MATCHES | EXCUSED | CLEARED | WAIVED | CHECKS | EVENTS | OUTBOX, None) => {
+        | (MATCHES | EXCUSED | CLEARED | WAIVED | UNTOLD | CHECKS | EVENTS | OUTBOX, None) => {
             Replay::IfUnchanged
         }
         (CONTENT | CONTENT_BYTES | LISTS, _) => Replay::IfUnchanged,

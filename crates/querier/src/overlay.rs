@@ -1,16 +1,22 @@
 //! The protocol's thread, which does nothing else, and the handle by which tokio tasks reach it.
 
+mod role;
+
 use std::collections::HashMap;
 use std::io;
+use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use rayon::ThreadPoolBuilder;
+use rayon::{ThreadPoolBuildError, ThreadPoolBuilder};
+use tallyproof_ledger::NodeId;
 use tallyproof_net::{Driver, Link, QuerierLink, Waker};
+use tallyproof_protocol::succession::Roles;
+use tallyproof_protocol::wire::{Frame, Kind};
 use tallyproof_protocol::{
-    Collected, Cores, Event, Health, LastHeard, Late, Outbox, Progress, Prompt, Querier, Scope,
-    Ticket, Time, Topology,
+    Claim, Collected, Copies, Cores, Event, Health, LastHeard, Late, Node, Outbox, Progress,
+    Prompt, Querier, Scope, Ticket, Time, Topology,
 };
 use tallyproof_registry::{AgentId, QuerierId, RelayId};
 use tallyproof_sketch::{Proof, QueryId};
@@ -18,6 +24,7 @@ use tokio::sync::mpsc::error::TryRecvError;
 use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::time::{sleep_until, timeout_at};
 
+pub use self::role::Role;
 use crate::refusal::Refusal;
 use crate::scopes::Scopes;
 
@@ -30,9 +37,14 @@ const COMMANDS_TURN: Duration = Duration::from_millis(1);
 const SHARED_READS_APART: Duration = Duration::from_millis(25);
 /// A relay that answers none of this many pings is taken for dead.
 const PROBES: usize = 15;
+/// Thousands of dead relays would otherwise fill this querier's link, and cost it its peers.
+pub const PROBED_AT_ONCE: usize = 500;
 const PROBE_EVERY: Duration = Duration::from_millis(100);
 
 pub struct Overlay {
+    pub role: Role,
+    /// The protocol bounds how many batches are on their way.
+    copies: Mutex<mpsc::UnboundedReceiver<(NodeId, Copies)>>,
     commands: mpsc::Sender<Command>,
     waker: Waker,
     scopes: Scopes,
@@ -67,12 +79,22 @@ pub struct Findings {
 /// What a query collected, and where its late verdicts will come.
 type Outcome = (Box<Collected>, oneshot::Receiver<Box<Late>>);
 type Reply = oneshot::Sender<Result<Outcome, Refusal>>;
+/// Takes datagrams, each with when it came.
+type HuntTap = std::sync::mpsc::SyncSender<(Instant, Vec<u8>)>;
 type Action = Box<dyn FnOnce(&mut Querier, Time, &mut Outbox) + Send>;
 
 enum Command {
-    Ask { question: Box<(Prompt, Scope)>, asker: Asker, until: Instant, reply: Reply },
+    Ask {
+        question: Box<(Prompt, Scope)>,
+        claim: Option<Claim>,
+        asker: Asker,
+        until: Instant,
+        reply: Reply,
+    },
+    Claim(Claim, Asker, Reply),
     Progress(WatchId, oneshot::Sender<Option<Progress>>),
     Run(Action),
+    TapHunts(HuntTap),
 }
 
 impl Overlay {
@@ -86,21 +108,33 @@ impl Overlay {
         let (commands, inbox) = mpsc::channel(MAX_WAITING_COMMANDS);
         let (proven, proofs) = mpsc::channel(MAX_WAITING_FINDINGS);
         let (heard, back_on) = mpsc::channel(MAX_WAITING_FINDINGS);
+        let (copied, copies) = mpsc::unbounded_channel();
         let waker = link.relays.waker();
         std::thread::Builder::new().name("protocol".into()).spawn(move || {
             let driver = Driver::new(wrap_link(link));
             let mut querier = Querier::new(id, topology, rand::random());
-            let pool = ThreadPoolBuilder::new().num_threads(threads.get()).use_current_thread();
-            match pool.thread_name(|_| "sweep".into()).build() {
-                Ok(pool) => querier.set_cores(Cores::from(pool)),
+            match cores(threads) {
+                Ok(cores) => querier.set_cores(cores),
                 Err(error) => tracing::warn!(%error, "sweeping on one thread"),
             }
             let (waiting, listening) = Default::default();
-            let thread = Thread { driver, querier, waiting, listening, proven, heard };
+            let thread =
+                Thread { driver, querier, waiting, listening, proven, copied, heard, hunts: None };
             thread.run(inbox).unwrap_or_else(|error| tracing::error!(%error, "cannot receive"));
         })?;
         let (scopes, (health, last_heard)) = (Scopes::new(threads.get()), Default::default());
-        Ok((Self { commands, waker, scopes, health, last_heard }, Findings { proofs, back_on }))
+        Ok((
+            Self {
+                role: Role::default(),
+                copies: copies.into(),
+                commands,
+                waker,
+                scopes,
+                health,
+                last_heard,
+            },
+            Findings { proofs, back_on },
+        ))
     }
 
     /// Puts a question to the fleet, and collects replies until `until` at the latest.
@@ -110,27 +144,56 @@ impl Overlay {
         asker: Asker,
         until: Instant,
     ) -> Result<Box<Collected>, Refusal> {
-        Ok(self.ask_and_listen(prompt, asker, until).await?.0)
+        Ok(self.ask_and_listen((prompt, None), asker, until).await?.0)
     }
 
     /// Like [`Self::ask`], for a caller who also wants the verdicts that come too late.
     pub async fn ask_and_listen(
         &self,
-        prompt: Prompt,
+        (prompt, claim): (Prompt, Option<Claim>),
         asker: Asker,
         until: Instant,
     ) -> Result<Outcome, Refusal> {
         let halfway = Instant::now() + until.saturating_duration_since(Instant::now()) / 2;
-        let scope = self.scopes.work_out(
-            self.read(Querier::topology).await?,
-            prompt.expression.clone(),
-            &asker.name,
-        );
+        let scope = self.scope(prompt.expression.clone(), &asker.name);
         let scope =
             timeout_at(halfway.into(), scope).await.map_err(|_| Refusal::overloaded())??;
         let (reply, collected) = oneshot::channel();
-        self.send(Command::Ask { question: Box::new((prompt, scope)), asker, until, reply }).await;
+        self.send(Command::Ask { question: Box::new((prompt, scope)), claim, asker, until, reply })
+            .await;
         collected.await.map_err(|_| stopped())?
+    }
+
+    /// The hosts that a question's labels do not rule out. The work counts as this asker's.
+    pub async fn scope(&self, expression: String, asker: &str) -> Result<Scope, Refusal> {
+        self.scopes.work_out(self.read(Querier::topology).await?, expression, asker).await
+    }
+
+    /// From now on, hosts' replies to hunts go there unread, as far as it has room.
+    pub async fn tap_hunts(&self, tap: HuntTap) {
+        self.send(Command::TapHunts(tap)).await;
+    }
+
+    /// Awaits a question that the last sweeper began on. `None` if this querier has no copy of that.
+    pub async fn claim(&self, claim: Claim, asker: Asker) -> Option<Result<Outcome, Refusal>> {
+        let (reply, collected) = oneshot::channel();
+        self.send(Command::Claim(claim, asker, reply)).await;
+        collected.await.ok()
+    }
+
+    /// Tasks learn of the roles only as the protocol does, so none can get ahead of it.
+    pub async fn follow_roles(&self, own: NodeId, roles: Roles<NodeId>) {
+        let role = self.role.clone();
+        self.tell(move |querier, now, _| {
+            role.set(own, roles);
+            querier.follow_roles(now, own, roles);
+        })
+        .await;
+    }
+
+    /// The next batch for a successor.
+    pub async fn next_copies(&self) -> Option<(NodeId, Copies)> {
+        self.copies.lock().await.recv().await
     }
 
     /// `None` unless this querier is sweeping for that question, or is about to.
@@ -183,9 +246,10 @@ impl Overlay {
     ) -> Result<Vec<RelayId>, Refusal> {
         let mut silent = relays.clone();
         for probes in 1.. {
-            let pinged = silent.clone();
-            self.tell(move |querier, _, out| querier.probe(&pinged, out)).await;
-            tokio::time::sleep(PROBE_EVERY).await;
+            for pinged in silent.chunks(PROBED_AT_ONCE).map(Vec::from) {
+                self.tell(move |querier, _, out| querier.probe(&pinged, out)).await;
+                tokio::time::sleep(PROBE_EVERY).await;
+            }
             let read = move |querier: &Querier| {
                 silent.retain(|&it| !querier.has_answered_probe(it));
                 silent.sort_unstable();
@@ -241,6 +305,21 @@ impl Overlay {
     }
 }
 
+/// Beside the protocol's own thread, half of the others open receipts, and the rest rank hosts and
+/// check witnesses.
+fn cores(threads: NonZeroUsize) -> Result<Cores, ThreadPoolBuildError> {
+    let pool = |name: &'static str, threads| {
+        ThreadPoolBuilder::new().num_threads(threads).thread_name(move |_| name.into())
+    };
+    Ok(match threads.get() {
+        few @ ..3 => pool("sweep", few).use_current_thread().build()?.into(),
+        all => Cores::in_background(
+            pool("sweep", all / 2).build()?.into(),
+            pool("witness", (all - 1) / 2).build()?.into(),
+        ),
+    })
+}
+
 pub fn unix_ms() -> u64 {
     jiff::Timestamp::now().as_millisecond().max(0) as u64
 }
@@ -262,7 +341,31 @@ struct Thread<L> {
     /// By the answer.
     listening: HashMap<QueryId, oneshot::Sender<Box<Late>>>,
     proven: mpsc::Sender<Proof>,
+    copied: mpsc::UnboundedSender<(NodeId, Copies)>,
     heard: mpsc::Sender<(Vec<AgentId>, Instant)>,
+    hunts: Option<HuntTap>,
+}
+
+/// The querier, with the replies to hunts taken out of what it receives.
+struct Tapped<'a>(&'a mut Querier, &'a Option<HuntTap>);
+
+impl Node for Tapped<'_> {
+    fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8], out: &mut Outbox) {
+        match self.1 {
+            Some(tap) if Frame::parse(datagram).is_some_and(|it| it.kind == Kind::HuntReply) => {
+                tap.try_send((Instant::now(), datagram.into())).ok();
+            }
+            _ => self.0.receive(now, from, datagram, out),
+        }
+    }
+
+    fn wake(&mut self, now: Time, out: &mut Outbox) {
+        self.0.wake(now, out);
+    }
+
+    fn wake_at(&self) -> Option<Time> {
+        self.0.wake_at()
+    }
 }
 
 impl<L: Link> Thread<L> {
@@ -273,15 +376,21 @@ impl<L: Link> Thread<L> {
                 Ok(command) => {
                     self.handle(command);
                     if turn_ends <= Instant::now() {
-                        self.driver.run_once_until(&mut self.querier, Some(turn_ends))?;
+                        self.driver.run_once_until(
+                            &mut Tapped(&mut self.querier, &self.hunts),
+                            Some(turn_ends),
+                        )?;
                         turn_ends = Instant::now() + COMMANDS_TURN;
                     }
                 }
                 Err(TryRecvError::Empty) => {
-                    self.driver.run_once(&mut self.querier)?;
+                    self.driver.run_once(&mut Tapped(&mut self.querier, &self.hunts))?;
                     turn_ends = Instant::now() + COMMANDS_TURN;
                 }
                 Err(TryRecvError::Disconnected) => return Ok(()),
+            }
+            if let Some(copies) = self.querier.poll_copies(self.driver.now()) {
+                self.copied.send(copies).ok();
             }
             while let Some(event) = self.querier.poll() {
                 self.pass_on(event);
@@ -294,7 +403,7 @@ impl<L: Link> Thread<L> {
         match command {
             // Whoever asked has since found a saved answer, or has run out of time.
             Command::Ask { reply, .. } if reply.is_closed() => {}
-            Command::Ask { question, asker, until, reply } => {
+            Command::Ask { question, claim, asker, until, reply } => {
                 let (prompt, scope) = *question;
                 // An asker's questions may have come through several queriers.
                 let is_own =
@@ -309,15 +418,22 @@ impl<L: Link> Thread<L> {
                 };
                 let budget = until.saturating_duration_since(Instant::now());
                 match ask(&mut self.querier, now, asked_ms, (prompt, scope), budget) {
-                    Ok(ticket) => drop(self.waiting.insert(ticket, (reply, asker))),
+                    Ok(ticket) => {
+                        claim.inspect(|&claim| self.querier.allow_claim(ticket, claim));
+                        self.waiting.insert(ticket, (reply, asker));
+                    }
                     Err(_) => drop(reply.send(Err(Refusal::overloaded()))),
                 }
+            }
+            Command::Claim(claim, asker, reply) => {
+                self.waiting.extend(self.querier.claim(now, claim).map(|it| (it, (reply, asker))));
             }
             Command::Progress(question, reply) => {
                 let watched = self.waiting.iter().filter(|(_, it)| it.1.watched == Some(question));
                 let progress = watched.filter_map(|(&ticket, _)| self.querier.progress(ticket));
                 reply.send(progress.max_by_key(|it| it.heard)).ok();
             }
+            Command::TapHunts(tap) => self.hunts = Some(tap),
             Command::Run(action) => self.driver.act(|now, out| action(&mut self.querier, now, out)),
         }
     }
@@ -351,7 +467,6 @@ impl<L: Link> Thread<L> {
 
 #[cfg(test)]
 mod tests {
-    use std::net::SocketAddr;
     use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
     use futures_util::future::join_all;

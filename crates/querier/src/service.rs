@@ -49,6 +49,7 @@ use crate::http::connections::Connections;
 use crate::http::routes;
 use crate::http::server::Server;
 use crate::http::state::AppState;
+use crate::hunts::{lead::Lead, shelf::Shelf};
 use crate::metrics::Metrics;
 use crate::monitors::schedule::Schedule;
 use crate::monitors::webhook::Webhooks;
@@ -60,7 +61,7 @@ use crate::overlay::{Findings, Overlay};
 const API_THREADS: usize = 3;
 const LEDGER_THREADS: usize = 2;
 
-/// Serves until SIGTERM or SIGINT, and then finishes the questions in flight.
+/// Serves until SIGTERM or SIGINT, and then hands over and finishes the questions in flight.
 pub fn run<L: Link>(
     config: QuerierConfig,
     wrap_link: impl FnOnce(QuerierLink) -> L + Send + 'static,
@@ -155,18 +156,34 @@ async fn serve<L: Link>(
     let builds = Arc::new(Builds::new(core.ledger()));
     tokio::spawn(builds.clone().save());
     let admission = Admission::new(core.config.max_in_flight);
-    let handover = Arc::new(Handover::new(core.ledger(), core.overlay()));
-    let (sweeper, pipeline) =
-        core.start_asking(standing.clone(), handover.clone(), admission.clone());
+    let handover = Handover::start(
+        core.ledger(),
+        core.fleet(),
+        core.overlay(),
+        core.config.peers.len(),
+        ledger_runtime,
+    );
+    let (sweeper, pipeline) = core.start_asking(standing.clone(), admission.clone());
     let trust = Trust::start(core.ledger(), &core.config);
     let webhooks = core.start_monitors(
         standing,
-        handover,
+        handover.clone(),
         (&sweeper, pipeline.clone()),
         outbound,
         trust.clone(),
     );
     let content = Content::start(core.ledger(), core.fleet(), core.overlay());
+    let hunts = Shelf::start(core.ledger(), core.fleet(), leases.clone());
+    let hunting = Lead {
+        shelf: hunts.clone(),
+        overlay: core.overlay(),
+        presence: presence.clone(),
+        sweeper: sweeper.clone(),
+        pipeline: pipeline.clone(),
+        webhooks: webhooks.clone(),
+        querier: id,
+    };
+    tokio::spawn(hunting.run());
 
     let (Core { config, ledger, fleet, overlay, metrics }, connections) =
         (core, Connections::default());
@@ -200,14 +217,17 @@ async fn serve<L: Link>(
         sweeper,
         pipeline,
         content,
+        hunts,
         webhooks,
     });
     let stop = async {
-        tokio::select! {
+        let outcome = tokio::select! {
             _ = terminate.recv() => Ok(()),
             _ = interrupt.recv() => Ok(()),
             () = overlay.failed() => Err(anyhow::anyhow!("the querier's UDP socket failed")),
-        }
+        };
+        tokio::join!(handover.retire(), ledger.retire());
+        outcome
     };
     let outcome = server.serve(router, &connections, stop).await;
     ledger.shutdown().await;
@@ -233,6 +253,7 @@ impl Core {
         tokio::spawn(rotator.clone().follow_revocations());
         tokio::spawn(relay_addresses::follow(self.ledger(), self.fleet(), edits.clone()));
         tokio::spawn(history::compact(self.ledger(), self.fleet()));
+        crate::fleet::healing::start(self.ledger(), self.fleet(), self.overlay(), edits.clone());
         (edits, rotator)
     }
 
@@ -292,22 +313,14 @@ impl Core {
     fn start_asking(
         &self,
         standing: Arc<Standing>,
-        handover: Arc<Handover>,
         admission: Admission,
     ) -> (Arc<Sweeper>, Arc<Pipeline>) {
-        let sweeper = Arc::new(Sweeper::new(
-            self.ledger(),
-            self.fleet(),
-            self.overlay(),
-            handover.clone(),
-            standing.clone(),
-        ));
+        let sweeper =
+            Arc::new(Sweeper::new(self.ledger(), self.fleet(), self.overlay(), standing.clone()));
         tokio::spawn(standing.follow());
         tokio::spawn(learning::follow(self.ledger(), self.fleet(), self.overlay()));
         tokio::spawn(earlier_matches::save(self.ledger(), self.fleet(), self.overlay()));
-        tokio::spawn(handover.ping());
-        tokio::spawn(sweeper.clone().report_reach());
-        tokio::spawn(sweeper.clone().offer_trials());
+        tokio::spawn(sweeper.clone().send_copies());
         tokio::spawn(sweeper.clone().follow_pace());
         tokio::spawn(sweeper.clone().copy_paths());
         tokio::spawn(sweeper.clone().pass_on_newcomers());

@@ -1,7 +1,7 @@
 //! The querier's UDP sockets.
 
 use anyhow::{Context, Result};
-use tallyproof_net::{QuerierLink, UdpLink};
+use tallyproof_net::{Intake, QuerierLink, UdpLink};
 use tallyproof_registry::direct_address;
 
 use crate::config::QuerierConfig;
@@ -10,8 +10,8 @@ use crate::config::QuerierConfig;
 /// behind a firewall.
 pub fn bind(config: &QuerierConfig) -> Result<QuerierLink> {
     let bind = |address| -> Result<_> {
-        let mut link =
-            UdpLink::bind(address).with_context(|| format!("cannot listen on UDP {address}"))?;
+        let mut link = UdpLink::with_intake(address, Intake::WHOLE_FLEET)
+            .with_context(|| format!("cannot listen on UDP {address}"))?;
         link.set_offload(config.udp_offload);
         Ok(link)
     };

@@ -58,6 +58,7 @@ pub enum EvalError {
 
 /// An [`EvalError`] that needs no allocation, since `||`, `&&` and loops discard most errors.
 #[derive(Clone, Copy, Debug)]
+#[repr(u64)]
 pub(crate) enum Failure<'a> {
     MissingFact(&'a [u8]),
     MissingKey(&'a [u8]),

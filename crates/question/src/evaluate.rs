@@ -31,7 +31,7 @@ pub fn verdict<'a>(
         return Ok(true);
     }
     // A no must hold for every combination of the installed versions that it depends on.
-    let Some(choices) = &Choices::of(given.facts).filter(|_| reads_packages) else {
+    let Some(choices) = &reads_packages.then(|| Choices::of(given.facts)).flatten() else {
         return Ok(false);
     };
     let gaps = gaps.map(Gaps::afresh);
@@ -243,6 +243,23 @@ impl<'a, S: Scope<'a>> Evaluation<'a, S> {
     }
 
     fn truth(&mut self, node: &'a Node, operation: &'static str) -> Outcome<'a, bool> {
+        // Most conditions are these, and are much quicker for never becoming a value.
+        match node {
+            _ if self.scope.gaps().is_some() => {}
+            Node::Not(operand) => {
+                self.meter.spend(1)?;
+                return Ok(!self.truth(operand, "!")?);
+            }
+            Node::Operator(operator, operands) if operator.is_comparison() => {
+                self.meter.spend(1)?;
+                return operator.compare(
+                    self.value(&operands[0])?,
+                    self.value(&operands[1])?,
+                    self.meter,
+                );
+            }
+            _ => {}
+        }
         match self.value(node)? {
             Value::Bool(truth) => Ok(truth),
             other => Err(Failure::WrongType(operation, other.kind(), None)),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde_json::Value as Json;
 
-use crate::packed;
+use crate::{Host, json, packed, value};
 
 /// A JSON value in the form that a [`Host`](crate::Host) keeps, which is several times smaller
 /// than a tree of values and is free to clone.
@@ -51,5 +51,12 @@ impl<'a> FromIterator<&'a Fact> for Fact {
 impl fmt::Debug for Fact {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}", self.to_json())
+    }
+}
+
+impl Host {
+    /// The first `limit` bytes of a JSON object of all the labels and facts.
+    pub fn facts_as_json(&self, limit: usize) -> String {
+        json::start_of(value::Value::Map(value::Map::Packed(self.facts())), limit)
     }
 }

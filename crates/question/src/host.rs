@@ -75,7 +75,8 @@ impl Host {
         Self { more_steps: steps.try_into().unwrap_or(u32::MAX), ..Self::packed(packed.into()) }
     }
 
-    pub(crate) fn more_steps(&self) -> usize {
+    /// One for each byte of history that was read for a question.
+    pub fn more_steps(&self) -> usize {
         self.more_steps as usize
     }
 

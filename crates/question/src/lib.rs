@@ -72,6 +72,9 @@ pub use version::{Scheme, compare_versions};
 /// The longest expression, so that a signed query fits one datagram.
 pub const MAX_EXPRESSION_BYTES: usize = 768;
 
+/// About what parsing and checking take, in the steps of an evaluation.
+pub const STEPS_PER_BYTE_COMPILED: usize = 20;
+
 /// An expression that is known to be cheap to evaluate on any host.
 #[derive(Debug)]
 pub struct Question {
@@ -81,6 +84,7 @@ pub struct Question {
     /// In order, each once.
     lists: Vec<String>,
     reads_history: bool,
+    steps_to_compile: usize,
     /// Only a querier needs it.
     shared: std::sync::OnceLock<partial::Shared>,
     /// Only a host that has gaps needs it.
@@ -92,7 +96,7 @@ impl Question {
     pub fn compile(expression: &str) -> Result<Self, QuestionError> {
         let tree = parse::parse(expression)?;
         let locate = |mistake| parse::locate(expression, mistake);
-        let (plan, names) = lower::lower(&tree).map_err(locate)?;
+        let (plan, names, pattern_steps) = lower::lower(&tree).map_err(locate)?;
         lint::check_addresses(&tree).map_err(locate)?;
         cost::check(&plan).map_err(|message| QuestionError::at(expression, 0, message))?;
         let reads_packages = names.iter().any(|it| it == "packages");
@@ -103,6 +107,7 @@ impl Question {
             names,
             reads_packages,
             reads_history,
+            steps_to_compile: STEPS_PER_BYTE_COMPILED * expression.len() + pattern_steps,
             shared: Default::default(),
             sought: Default::default(),
         })
@@ -115,9 +120,38 @@ impl Question {
 
     /// Like [`Self::evaluate`]. A host that lacks one of the question's lists never says no.
     pub fn evaluate_with(&self, host: &Host, lists: Lists<'_>) -> Result<bool, EvalError> {
-        let ((given, meter), gaps) = (begin(host, lists), self.gaps(host, lists));
+        self.verdict(host, lists, &meter::Meter::for_host(host))
+    }
+
+    /// Like [`Self::evaluate_with`], but it fails once it has taken this many steps, of about 10 ns
+    /// each. Also returns how many it took.
+    pub fn evaluate_within(
+        &self,
+        host: &Host,
+        lists: Lists<'_>,
+        steps: usize,
+    ) -> (Result<bool, EvalError>, usize) {
+        let meter = meter::Meter::for_host(host).capped(steps);
+        let allowed = meter.all_steps_left();
+        (self.verdict(host, lists, &meter), allowed - meter.all_steps_left())
+    }
+
+    /// About what [`Self::compile`] took, in the same steps.
+    pub fn steps_to_compile(&self) -> usize {
+        self.steps_to_compile
+    }
+
+    #[inline]
+    fn verdict(
+        &self,
+        host: &Host,
+        lists: Lists<'_>,
+        meter: &meter::Meter,
+    ) -> Result<bool, EvalError> {
+        let (given, gaps) =
+            (evaluate::Given { facts: host.facts(), lists }, self.gaps(host, lists));
         let verdict =
-            evaluate::verdict(&self.plan, self.reads_packages, given, gaps.as_ref(), &meter);
+            evaluate::verdict(&self.plan, self.reads_packages, given, gaps.as_ref(), meter);
         match self.lists.iter().find(|name| lists.iter().all(|it| it.0 != *name)) {
             Some(name) if verdict != Ok(true) => Err(EvalError::MissingList(name.clone())),
             _ => verdict,

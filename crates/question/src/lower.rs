@@ -32,12 +32,12 @@ pub struct Mistake {
     pub message: String,
 }
 
-/// The plan, and the names of the facts that it reads.
-pub fn lower(tree: &IdedExpr) -> Result<(Node, Vec<String>), Mistake> {
+/// The plan, the names of the facts that it reads, and the steps that its patterns took to compile.
+pub fn lower(tree: &IdedExpr) -> Result<(Node, Vec<String>, usize), Mistake> {
     let [calls_type, calls_version] =
         ["type", "version"].map(|it| tree.references().has_function(it));
     let mut lowering = Lowering { calls_type, calls_version, ..Lowering::default() };
-    Ok((lowering.node(tree)?, lowering.facts))
+    Ok((lowering.node(tree)?, lowering.facts, lowering.patterns.steps()))
 }
 
 #[derive(Default)]

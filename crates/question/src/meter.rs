@@ -48,6 +48,18 @@ impl Meter {
         }
     }
 
+    /// Allows no more than this many steps of both kinds together.
+    pub fn capped(self, steps: usize) -> Self {
+        self.steps_left.update(|left| left.min(steps));
+        self.list_steps_left.update(|left| left.min(steps - self.steps_left.get()));
+        self
+    }
+
+    /// Of both kinds together.
+    pub fn all_steps_left(&self) -> usize {
+        self.steps_left.get() + self.list_steps_left.get()
+    }
+
     pub fn steps_left(&self) -> usize {
         self.steps_left.get()
     }

@@ -62,16 +62,13 @@ impl Operator {
         right: Value<'a>,
         meter: &'a Meter,
     ) -> Outcome<'a, Value<'a>> {
-        let ordered = |wanted: fn(Ordering) -> bool| {
-            Ok(Bool(self.order(left, right, meter)?.is_some_and(wanted)))
-        };
         match self {
-            Self::Equal => Ok(Bool(equal(left, right, meter)?)),
-            Self::NotEqual => Ok(Bool(!equal(left, right, meter)?)),
-            Self::Less => ordered(Ordering::is_lt),
-            Self::LessOrEqual => ordered(Ordering::is_le),
-            Self::Greater => ordered(Ordering::is_gt),
-            Self::GreaterOrEqual => ordered(Ordering::is_ge),
+            Self::Equal
+            | Self::NotEqual
+            | Self::Less
+            | Self::LessOrEqual
+            | Self::Greater
+            | Self::GreaterOrEqual => Ok(Bool(self.compare(left, right, meter)?)),
             Self::In => match right {
                 Value::List(list) => Ok(Bool(position(list, left, meter)?.is_some())),
                 Value::Map(map) => Ok(Bool(look_up(map, left, meter)?.is_some())),
@@ -85,6 +82,33 @@ impl Operator {
                 self.calculate(left.plain(), right.plain(), meter)
             }
         }
+    }
+
+    pub fn is_comparison(self) -> bool {
+        self as u8 <= Self::GreaterOrEqual as u8
+    }
+
+    /// [`Self::apply`], for a comparison.
+    #[inline(always)]
+    pub fn compare<'a>(
+        self,
+        left: Value<'a>,
+        right: Value<'a>,
+        meter: &Meter,
+    ) -> Outcome<'a, bool> {
+        let order = match (self, left, right) {
+            (Self::Equal | Self::NotEqual, ..) => {
+                return Ok(equal(left, right, meter)? == (self == Self::Equal));
+            }
+            (_, Int(left), Int(right)) => Some(left.cmp(&right)),
+            _ => self.order(left, right, meter)?,
+        };
+        Ok(order.is_some_and(|order| match self {
+            Self::Less => order.is_lt(),
+            Self::LessOrEqual => order.is_le(),
+            Self::Greater => order.is_gt(),
+            _ => order.is_ge(),
+        }))
     }
 
     /// `None` when a NaN is involved.

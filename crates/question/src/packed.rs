@@ -67,6 +67,7 @@ impl<'a> PackedMap<'a> {
         (key, read_value(rest))
     }
 
+    #[inline(always)]
     pub fn get(self, wanted: &[u8]) -> Option<Value<'a>> {
         let rows = self.0[WORD..].as_chunks::<{ 2 * WORD }>().0;
         let (rows, wanted_prefix) = (&rows[..self.len()], prefix(wanted));
@@ -246,6 +247,7 @@ fn read_version_of_a_product(tag: u8, bytes: &[u8]) -> Value<'_> {
 }
 
 /// The text, and whatever follows it.
+#[inline(always)]
 fn read_text(bytes: &[u8]) -> (&[u8], &[u8]) {
     bytes[WORD..].split_at(read_word(bytes, 0))
 }
@@ -260,6 +262,7 @@ fn read_array<const N: usize>(bytes: &[u8]) -> [u8; N] {
 
 /// A key's first four bytes, which sort as the keys do. Most steps of a binary search then need not
 /// fetch the key itself.
+#[inline(always)]
 fn prefix(key: &[u8]) -> u32 {
     let padded = || std::array::from_fn(|index| key.get(index).copied().unwrap_or(0));
     u32::from_be_bytes(key.first_chunk().copied().unwrap_or_else(padded))

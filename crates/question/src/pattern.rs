@@ -22,6 +22,7 @@ const MAX_NESTING: u32 = 32;
 const MAX_NFA_BYTES: usize = 64 << 10;
 /// Bounds the work of building DFAs. Filling one cell of a DFA's table may visit every NFA state.
 const MAX_TABLE_STATE_VISITS: usize = 250_000;
+const STEPS_PER_NFA_BYTE: usize = 4;
 const TABLE_CELL_BYTES: usize = 4;
 const TABLE_BYTES_PER_STEP: usize = 4;
 
@@ -76,6 +77,11 @@ pub struct PatternBudget {
 }
 
 impl PatternBudget {
+    /// About how many steps of an evaluation would have taken as long.
+    pub fn steps(&self) -> usize {
+        STEPS_PER_NFA_BYTE * self.nfa_bytes + self.table_state_visits
+    }
+
     pub fn compile(&mut self, source: &str) -> Result<Pattern, String> {
         const TOO_LARGE: &str = "the patterns are too large; use fewer, or smaller counts in {}";
         let config = thompson::Config::new()

@@ -8,7 +8,9 @@ use crate::packed::{PackedList, PackedMap};
 use crate::spelled::Spelled;
 use crate::version::Origin;
 
+/// A whole word for the tag keeps copies aligned. Otherwise each waits for the stores before it.
 #[derive(Clone, Copy, Debug)]
+#[repr(u64)]
 pub enum Value<'a> {
     Null,
     Bool(bool),
@@ -141,6 +143,7 @@ pub enum Literal {
 }
 
 impl Literal {
+    #[inline(always)]
     pub fn value(&self) -> Value<'_> {
         match self {
             Self::Null => Value::Null,

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::layout::{UNPLACED, WAITING};
 use crate::{
-    AgentEntry, AgentId, PublicKey, QuerierEntry, QuerierId, Registry, RelayEntry, RelayId,
-    Rotation, RotationStep, Settings, StoreEntry, StoreId,
+    AgentEntry, AgentId, ExtraPath, NewLink, PublicKey, QuerierEntry, QuerierId, Registry,
+    RelayEntry, RelayId, Rotation, RotationStep, Settings, StoreEntry, StoreId,
 };
 
 /// A change that an operator or a new node asks for. The caller must validate its names and keys.
@@ -27,6 +27,7 @@ pub enum Edit {
         name: String,
         key: PublicKey,
         address: SocketAddr,
+        zone: Option<String>,
     },
     /// Gives a waiting relay a place in the mesh.
     PlaceRelay(RelayId),
@@ -41,6 +42,9 @@ pub enum Edit {
     Rotate(RotationStep),
     /// Makes a new version and changes nothing else.
     Renew,
+    SetZone(RelayId, Option<String>),
+    /// Replaces the extra paths. Any that is no shortcut of a route is left out.
+    SetExtraPaths(BTreeSet<ExtraPath>),
 }
 
 /// The entries that differ from the previous version. It records the outcome of the edits and not
@@ -64,6 +68,33 @@ pub struct Amendment {
     shunned: Option<BTreeSet<(StoreId, RelayId)>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     rotations: Option<Vec<Rotation>>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    zones: Vec<(RelayId, Option<String>)>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    extra_paths: Vec<SetChange<ExtraPath>>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    new_links: Vec<SetChange<NewLink>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum SetChange<T> {
+    Added(T),
+    Removed(T),
+}
+
+impl<T: Ord + Copy> SetChange<T> {
+    fn between(old: &BTreeSet<T>, new: &BTreeSet<T>) -> Vec<Self> {
+        let added = new.difference(old).copied().map(Self::Added);
+        old.difference(new).copied().map(Self::Removed).chain(added).collect()
+    }
+
+    fn apply(self, set: &mut BTreeSet<T>) {
+        match self {
+            Self::Added(member) => set.insert(member),
+            Self::Removed(member) => set.remove(&member),
+        };
+    }
 }
 
 impl Amendment {
@@ -85,6 +116,11 @@ impl Amendment {
 
     pub fn removed_relays(&self) -> impl Iterator<Item = &RelayEntry> {
         self.relays.iter().map(|(_, relay)| relay).filter(|it| it.removed)
+    }
+
+    /// Those that it adds or ends.
+    pub fn extra_paths(&self) -> impl Iterator<Item = &ExtraPath> {
+        self.extra_paths.iter().map(|(SetChange::Added(path) | SetChange::Removed(path))| path)
     }
 
     /// If it changes them.
@@ -116,10 +152,19 @@ impl Registry {
         next.version = least.max(self.version + 1);
         edits.into_iter().for_each(|edit| next.edit(edit));
         // Hosts enrol and leave all day, so paths are laid again only when relays or stores change.
-        if next.relays != self.relays || next.stores.len() != self.stores.len() {
+        if (&next.relays, &next.zones, next.stores.len())
+            != (&self.relays, &self.zones, self.stores.len())
+        {
             next.lay_paths_without(unfit);
         }
+        next.keep_only_shortcuts();
+        next.date_links(self);
+        let relays = (0..next.relays.len() as u32).map(RelayId);
+        let rezoned = relays.filter(|&it| self.zone_of(it) != next.zone_of(it));
         Amendment {
+            zones: rezoned.map(|it| (it, next.zones.get(&it).cloned())).collect(),
+            extra_paths: SetChange::between(&self.extra_paths, &next.extra_paths),
+            new_links: SetChange::between(&self.new_links, &next.new_links),
             version: next.version,
             after: Some(self.version),
             queriers: changed(&self.queriers, next.queriers),
@@ -145,6 +190,23 @@ impl Registry {
         amendment.without_lan.into_iter().for_each(|stores| self.without_lan = stores);
         amendment.shunned.into_iter().for_each(|paths| self.shunned = paths);
         amendment.rotations.into_iter().for_each(|rotations| self.rotations = rotations);
+        amendment.zones.into_iter().for_each(|(relay, zone)| self.set_zone(relay, zone));
+        amendment.extra_paths.into_iter().for_each(|it| it.apply(&mut self.extra_paths));
+        amendment.new_links.into_iter().for_each(|it| it.apply(&mut self.new_links));
+        // An earlier release moves routes without knowing of their shortcuts.
+        self.keep_only_shortcuts();
+    }
+
+    fn keep_only_shortcuts(&mut self) {
+        self.extra_paths =
+            self.extra_paths.iter().copied().filter(|&it| self.is_shortcut(it)).collect();
+    }
+
+    fn set_zone(&mut self, relay: RelayId, zone: Option<String>) {
+        match zone {
+            Some(zone) => self.zones.insert(relay, zone),
+            None => self.zones.remove(&relay),
+        };
     }
 
     fn edit(&mut self, edit: &Edit) {
@@ -156,9 +218,10 @@ impl Registry {
             Edit::RemoveAgent(agent) => {
                 self.agents[agent.index()].until.get_or_insert(self.version);
             }
-            Edit::AddRelay { name, key, address } => {
+            Edit::AddRelay { name, key, address, zone } => {
                 let relay = self.add_relay(name, key, address);
                 self.relays[relay.index()].layer = WAITING;
+                self.set_zone(relay, zone);
             }
             Edit::PlaceRelay(relay) => self.relays[relay.index()].layer = UNPLACED,
             Edit::RemoveRelay(relay) => self.relays[relay.index()].removed = true,
@@ -174,6 +237,8 @@ impl Registry {
             Edit::Configure(settings) => self.settings = settings,
             Edit::Rotate(step) => self.rotate(step),
             Edit::Renew => {}
+            Edit::SetZone(relay, zone) => self.set_zone(relay, zone),
+            Edit::SetExtraPaths(paths) => self.extra_paths = paths,
         }
     }
 }

@@ -111,7 +111,7 @@ impl Registry {
             store,
             seats: entry.seats,
             keepalive_s: self.settings.keepalive_s,
-            relays: self.neighbours(&entry.relays),
+            relays: self.neighbours(&self.paths_of(store)),
             lan: self.uses_lan(store),
             direct: self.queriers.iter().filter_map(|it| direct_address(it.address)).collect(),
         }

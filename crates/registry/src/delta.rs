@@ -117,7 +117,7 @@ mod tests {
         let name = format!("n{}", rng.random::<u32>());
         let (agents, relays) = (registry.agents.len() as u32, registry.relays.len() as u32);
         match rng.random_range(0..10) {
-            0 | 1 => Edit::AddRelay { name, key, address: ([127, 0, 0, 1], 1).into() },
+            0 | 1 => Edit::AddRelay { name, key, address: ([127, 0, 0, 1], 1).into(), zone: None },
             2 if relays > 0 => Edit::RemoveRelay(RelayId(rng.random_range(0..relays))),
             3 | 4 if agents > 0 => Edit::RemoveAgent(AgentId(rng.random_range(0..agents))),
             _ => {

@@ -6,7 +6,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Registry, RelayId, Rotation, Settings, StoreId, settings::unstated_ceiling};
+use crate::{
+    ExtraPath, NewLink, Registry, RelayId, Rotation, Settings, StoreId, settings::unstated_ceiling,
+};
 
 /// Postcard numbers the variants by position, so add new ones at the end.
 #[derive(Serialize, Deserialize)]
@@ -17,6 +19,9 @@ enum Extension {
     Shunned((StoreId, RelayId)),
     Rotation(Rotation),
     CheckInS(u32),
+    Zone((RelayId, String)),
+    ExtraPath(ExtraPath),
+    NewLink(NewLink),
 }
 
 pub(crate) fn encode(registry: &Registry) -> postcard::Result<Vec<u8>> {
@@ -32,6 +37,9 @@ pub(crate) fn encode(registry: &Registry) -> postcard::Result<Vec<u8>> {
         without_lan,
         shunned,
         rotations,
+        zones,
+        extra_paths,
+        new_links,
     } = registry;
     let Settings {
         paths,
@@ -56,6 +64,9 @@ pub(crate) fn encode(registry: &Registry) -> postcard::Result<Vec<u8>> {
     if check_in_s != Settings::default().check_in_s {
         extensions.push(Extension::CheckInS(check_in_s));
     }
+    extensions.extend(zones.clone().into_iter().map(Extension::Zone));
+    extensions.extend(extra_paths.iter().copied().map(Extension::ExtraPath));
+    extensions.extend(new_links.iter().copied().map(Extension::NewLink));
 
     let settings = (paths, max_children, tolerated_offline, keepalive_s);
     let bytes =
@@ -88,6 +99,9 @@ pub(crate) fn decode(bytes: &[u8]) -> postcard::Result<Registry> {
             Extension::Shunned(path) => _ = registry.shunned.insert(path),
             Extension::Rotation(rotation) => registry.rotations.push(rotation),
             Extension::CheckInS(period_s) => registry.settings.check_in_s = period_s,
+            Extension::Zone((relay, zone)) => _ = registry.zones.insert(relay, zone),
+            Extension::ExtraPath(path) => _ = registry.extra_paths.insert(path),
+            Extension::NewLink(link) => _ = registry.new_links.insert(link),
         }
     }
     Ok(registry)

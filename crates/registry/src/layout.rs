@@ -2,7 +2,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeSet, BinaryHeap, HashMap},
+    collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap},
     hash::Hasher,
 };
 
@@ -33,7 +33,9 @@ impl Registry {
         for (above, below) in layers.iter().zip(layers.iter().skip(1)) {
             let parents = |id: &RelayId| (1, self.relays[id.index()].parents.clone());
             let laid =
-                spread(below.iter().map(parents).collect(), above, paths, unfit, |_, _| false);
+                spread(self, below.iter().map(parents).collect(), above, paths, unfit, |_, _| {
+                    false
+                });
             for (id, parents) in below.iter().zip(laid) {
                 self.relays[id.index()].parents = parents;
             }
@@ -42,7 +44,7 @@ impl Registry {
         let stores = self.stores.iter().map(|s| (u64::from(s.seats.max(1)), s.relays.clone()));
         let lowest = layers.last().map_or(&[][..], Vec::as_slice);
         let shuns = |store, relay| self.shunned.contains(&(StoreId(store as u32), relay));
-        let laid = spread(stores.collect(), lowest, paths, unfit, shuns);
+        let laid = spread(self, stores.collect(), lowest, paths, unfit, shuns);
         for (store, relays) in self.stores.iter_mut().zip(laid) {
             store.relays = relays;
         }
@@ -56,18 +58,22 @@ impl Registry {
         };
         // Highest for a relay that is some store's first, and absent for one that serves none.
         let needs: HashMap<_, _> = (0..MAX_PATHS).rev().flat_map(paths_at).collect();
-        let mut left: Vec<_> = self.placed().map(|(id, relay)| (id, relay.layer)).collect();
+        let mut left: Vec<_> = self.placed().map(|(id, _)| id).collect();
         let parents: BTreeSet<_> = self.placed().flat_map(|it| &it.1.parents).copied().collect();
         let mut layers = Vec::new();
         let widths = widths(left.len(), paths, self.settings.max_children.into());
         for (layer, width) in (0..).zip(widths) {
             // Fill a gap with a new relay if there is one: that changes no path, while promoting a
             // relay from below changes several.
-            left.sort_by_key(|&(id, was)| {
-                let is_kept_out = unfit.contains(&id) && !(was == layer && parents.contains(&id));
-                (is_kept_out, needs.get(&id), was != layer, Reverse(was), id)
+            let was = |id: RelayId| self.relays[id.index()].layer;
+            let is_kept_out =
+                |id| unfit.contains(&id) && !(was(id) == layer && parents.contains(&id));
+            left.sort_by_key(|&id| {
+                (is_kept_out(id), needs.get(&id), was(id) != layer, Reverse(was(id)), id)
             });
-            let mut chosen: Vec<_> = left.drain(..width).map(|(id, _)| id).collect();
+            let eligible = left.partition_point(|&id| !is_kept_out(id));
+            self.spread_over_zones(&mut left[..eligible], width, paths);
+            let mut chosen: Vec<_> = left.drain(..width).collect();
             chosen.sort_unstable();
             chosen.iter().for_each(|id| self.relays[id.index()].layer = layer);
             layers.push(chosen);
@@ -91,9 +97,11 @@ fn widths(relays: usize, paths: usize, max_children: usize) -> Vec<usize> {
     }
 }
 
-/// Gives each `(weight, current parents)` child `paths` parents from `above`, least loaded first.
+/// Gives each `(weight, current parents)` child `paths` parents from `above`, least loaded first,
+/// and in different zones where it can.
 /// A child gets a parent that it `shuns` only when there are too few others, and an `unfit` one last.
 fn spread(
+    registry: &Registry,
     children: Vec<(u64, Vec<RelayId>)>,
     above: &[RelayId],
     paths: usize,
@@ -103,9 +111,19 @@ fn spread(
     let paths = paths.min(above.len());
     let (weights, mut parents): (Vec<u64>, Vec<_>) = children.into_iter().unzip();
     let slot = |relay: &RelayId| above.binary_search(relay).ok();
+    let fit = Vec::from_iter(above.iter().copied().filter(|it| !unfit.contains(it)));
+    let (allowances, zone_of) = (registry.allowances(&fit, paths), |it| registry.zone_of(it));
+    let has_room = |chosen: &[RelayId], zone| {
+        let in_zone = chosen.iter().filter(|&&it| zone_of(it) == zone);
+        allowances.of(zone).is_none_or(|allowed| in_zone.count() < allowed)
+    };
     let mut loads = vec![0; above.len()];
     for (weight, chosen) in weights.iter().zip(&mut parents) {
-        chosen.retain(|relay| slot(relay).is_some());
+        for relay in std::mem::take(chosen).into_iter().filter(|relay| slot(relay).is_some()) {
+            if unfit.contains(&relay) || has_room(chosen, zone_of(relay)) {
+                chosen.push(relay);
+            }
+        }
         chosen.truncate(paths);
         chosen.iter().filter_map(slot).for_each(|slot| loads[slot] += weight);
     }
@@ -136,30 +154,40 @@ fn spread(
         tie.write(&relay.0.to_le_bytes());
         Reverse((load, tie.finish(), relay))
     };
-    let mut lightest: BinaryHeap<_> =
-        loads.into_iter().zip(above).map(|(load, &relay)| entry(load, relay)).collect();
+    let mut lightest = BTreeMap::<_, BinaryHeap<_>>::new();
+    for (load, &relay) in loads.into_iter().zip(above) {
+        lightest.entry(zone_of(relay)).or_default().push(entry(load, relay));
+    }
     let mut heaviest_first: Vec<_> = (0..parents.len()).collect();
     heaviest_first.sort_by_key(|&child| Reverse(weights[child]));
     for child in heaviest_first {
         let objection = |relay| (unfit.contains(&relay), shuns(child, relay));
         let (chosen, mut taken) = (&mut parents[child], Vec::new());
-        let mut is_full = chosen.len() == paths;
-        let mut take = |(load, relay): &mut (u64, RelayId)| {
+        let take = |chosen: &mut Vec<_>, (load, relay): &mut (u64, RelayId)| {
             if chosen.len() < paths && !chosen.contains(relay) {
                 chosen.push(*relay);
                 *load += weights[child];
             }
-            chosen.len() == paths
         };
-        while !is_full && let Some(Reverse((load, _, relay))) = lightest.pop() {
+        while chosen.len() < paths {
+            let heaps = lightest.iter_mut().filter(|(_, heap)| !heap.is_empty());
+            let best =
+                heaps.max_by_key(|(zone, heap)| (has_room(chosen, **zone), heap.peek().copied()));
+            let Some(Reverse((load, _, relay))) = best.and_then(|(_, heap)| heap.pop()) else {
+                break;
+            };
             let candidate = taken.push_mut((load, relay));
-            is_full = objection(relay) == (false, false) && take(candidate);
+            if objection(relay) == (false, false) {
+                take(chosen, candidate);
+            }
         }
-        if !is_full {
+        if chosen.len() < paths {
             taken.sort_by_key(|&(_, relay)| objection(relay));
-            taken.iter_mut().any(take);
+            taken.iter_mut().for_each(|candidate| take(chosen, candidate));
         }
-        lightest.extend(taken.into_iter().map(|(load, relay)| entry(load, relay)));
+        for (load, relay) in taken {
+            lightest.entry(zone_of(relay)).or_default().push(entry(load, relay));
+        }
     }
     parents
 }
@@ -256,7 +284,7 @@ mod tests {
     fn enrol(registry: &mut Registry, relays: u32) -> Vec<RelayId> {
         let (key, address, first) =
             (registry.fleet_key, ([127, 0, 0, 1], 1).into(), registry.relays.len() as u32);
-        let add = |n| Edit::AddRelay { name: format!("new{n}"), key, address };
+        let add = |n| Edit::AddRelay { name: format!("new{n}"), key, address, zone: None };
         registry.amend(registry.amendment(&Vec::from_iter((0..relays).map(add))));
         (first..first + relays).map(RelayId).collect()
     }

@@ -1,11 +1,12 @@
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::{
-    AgentId, PublicKey, RelayId, Rotation, SecretKey, Settings, Signature, StoreId, encoding,
+    AgentId, ExtraPath, NewLink, PublicKey, RelayId, Rotation, SecretKey, Settings, Signature,
+    StoreId, encoding,
 };
 
 /// The most relays that a store, or a relay, reports to.
@@ -35,6 +36,14 @@ pub struct Registry {
     /// Every later key, oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub rotations: Vec<Rotation>,
+    /// The zone of each relay that has one, such as its data centre.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub zones: BTreeMap<RelayId, String>,
+    /// The paths that the queriers have added round relays that are down.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub extra_paths: BTreeSet<ExtraPath>,
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub new_links: BTreeSet<NewLink>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -113,6 +122,9 @@ impl Registry {
             without_lan,
             shunned,
             rotations: Vec::new(),
+            zones: BTreeMap::new(),
+            extra_paths: BTreeSet::new(),
+            new_links: BTreeSet::new(),
         }
     }
 
@@ -261,6 +273,12 @@ impl Registry {
         }
         if self.agents.iter().any(|agent| agent.store.index() >= self.stores.len()) {
             return Err(RegistryError::Malformed("an agent names an unknown store".into()));
+        }
+        if !self.extra_paths.iter().all(|&path| self.is_shortcut(path)) {
+            return Err(RegistryError::Malformed("an extra path follows no route".into()));
+        }
+        if self.new_links.iter().any(|link| link.store.index() >= self.stores.len()) {
+            return Err(RegistryError::Malformed("a link names an unknown store".into()));
         }
         Ok(self)
     }

@@ -16,7 +16,8 @@ pub struct RelayView {
     pub fleet_key: PublicKey,
     /// How many paths there are from a store or a relay to the layer above.
     pub paths: u8,
-    /// Where the queriers are, by ID. A relay with no `parents` reports to them.
+    /// Where the queriers are, by ID. A relay with no `parents` reports to them, and any other
+    /// does when they ask it to.
     pub queriers: Vec<SocketAddr>,
     pub parents: Vec<Neighbour>,
     pub children: Vec<Neighbour>,
@@ -156,8 +157,8 @@ impl TopologyIndex {
             relay.parents.iter().for_each(|parent| children[parent.index()].push(id));
         }
         let mut stores = vec![Vec::new(); registry.relays.len()];
-        for (id, store) in (0..).map(StoreId).zip(&registry.stores) {
-            store.relays.iter().for_each(|relay| stores[relay.index()].push(id));
+        for id in (0..registry.stores.len() as u32).map(StoreId) {
+            registry.paths_of(id).iter().for_each(|relay| stores[relay.index()].push(id));
         }
         let mut agents = vec![Vec::new(); registry.stores.len()];
         registry.members().for_each(|(id, agent)| agents[agent.store.index()].push(id));
@@ -180,7 +181,7 @@ impl TopologyIndex {
         let seated = |&agent: &AgentId| (agent, registry.agents[agent.index()].seat);
         let served = |&store: &StoreId| ServedStore {
             store,
-            relays: registry.stores[store.index()].relays.clone(),
+            relays: registry.paths_of(store),
             agents: self.agents[store.index()].iter().map(seated).collect(),
             lan: registry.uses_lan(store),
         };

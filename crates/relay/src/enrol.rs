@@ -22,9 +22,10 @@ pub fn enrol(
     fleet: &ClientConfig,
     name: String,
     address: String,
+    zone: Option<String>,
 ) -> Result<PathBuf> {
     let key = own_key(&dir.join("relay.key"))?;
-    let application = RelayApplication { name, address, key: key.public() };
+    let application = RelayApplication { name, address, key: key.public(), zone };
     let reply =
         join(dir, fleet, &key)?.until_done(|client| client.post("/v1/relays", &application))?;
     let RelayIdentity { view, certificate, address } = reply.json()?;

@@ -34,6 +34,7 @@ impl RelayNode for Relay {
 /// Relays until SIGTERM or SIGINT.
 pub fn run<L: Link, N: RelayNode>(
     config: RelayConfig,
+    saver: Saver,
     wrap_link: impl FnOnce(UdpLink) -> L,
     wrap_node: impl FnOnce(Relay, &SecretKey, &RelayView) -> N,
 ) -> Result<()> {
@@ -43,7 +44,6 @@ pub fn run<L: Link, N: RelayNode>(
         .with_context(|| format!("cannot listen on UDP {}", config.listen_udp))?;
     link.set_offload(config.udp_offload);
     let stop = Stop::on_signal(&link.waker())?;
-    let saver = Saver::default();
     let mut updater = RelayViewUpdater::new(&config, &key, &view, link.waker(), saver.clone());
     let mut restocker = Restocker::new(link.waker());
     let mut driver = Driver::new(wrap_link(link));
@@ -55,8 +55,7 @@ pub fn run<L: Link, N: RelayNode>(
     if let Some(known) = files::read(&addresses).ok().and_then(|b| postcard::from_bytes(&b).ok()) {
         relay.restore(known);
     }
-    let mut window =
-        WindowFile::restore(&config.data_dir, &mut relay).context("cannot start a thread")?;
+    let mut window = WindowFile::restore(&config.data_dir, &mut relay);
     let mut node = wrap_node(relay, &key, &view);
     tracing::info!(listen = %config.listen_udp, version = view.version, "relaying");
     drop(view);
@@ -81,7 +80,7 @@ pub fn run<L: Link, N: RelayNode>(
         driver.run_once_until(&mut node, Some(until)).context("the relay's socket failed")?;
         updater.update(node.relay());
         restocker.update(driver.now(), node.relay().supply(), updater.caller());
-        window.update(node.relay());
+        window.update(node.relay(), &saver);
         if node.relay().take_has_new_contact() {
             save_at = save_at.min(Instant::now() + SHORTEST_PAUSE);
         }

@@ -3,8 +3,6 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::sync::mpsc;
-use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -13,31 +11,27 @@ use tallyproof_protocol::Relay;
 
 const SAVE_EVERY: Duration = Duration::from_secs(1);
 
-/// Another thread writes it, so that no datagram waits for the disk.
 pub struct WindowFile {
     path: PathBuf,
-    to_write: mpsc::SyncSender<Vec<u8>>,
     saved: Vec<u8>,
     save_at: Instant,
 }
 
 impl WindowFile {
-    pub fn restore(data_dir: &Path, relay: &mut Relay) -> io::Result<Self> {
+    pub fn restore(data_dir: &Path, relay: &mut Relay) -> Self {
         let path = data_dir.join("replay-window");
         let saved = fs::read(&path).unwrap_or_default();
         relay.restore_replay_window(&saved);
-        let ((to_write, windows), target) = (mpsc::sync_channel::<Vec<u8>>(1), path.clone());
-        thread::Builder::new().name("window".into()).spawn(move || {
-            windows.iter().for_each(|window| _ = write(&target, &window));
-        })?;
-        Ok(Self { path, to_write, saved, save_at: Instant::now() })
+        Self { path, saved, save_at: Instant::now() }
     }
 
-    pub fn update(&mut self, relay: &Relay) {
+    pub fn update(&mut self, relay: &Relay, saver: &Saver) {
         if Instant::now() >= self.save_at {
             self.save_at = Instant::now() + SAVE_EVERY;
             let window = relay.replay_window();
-            if window != self.saved && self.to_write.try_send(window.clone()).is_ok() {
+            if window != self.saved {
+                // A failure would be logged every second.
+                saver.save(&self.path, window.clone(), |path, it| write(path, it).or(Ok(())));
                 self.saved = window;
             }
         }

@@ -1,3 +1,5 @@
+use std::sync::OnceLock;
+
 use miniz_oxide::{deflate::compress_to_vec_zlib, inflate::decompress_to_vec_zlib_with_limit};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use tallyproof_registry::AgentId;
@@ -11,17 +13,18 @@ const ZLIB_LEVEL: u8 = 3;
 /// scattered hosts or whole stores.
 ///
 /// In JSON it is a bitmap, compressed with zlib, in hex.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct AgentSet {
     /// Agent `n` is bit `n % 8` of byte `n / 8`.
     bitmap: Vec<u8>,
-    /// Kept as it was read, because that is what was signed, and compressors differ.
-    compressed: Vec<u8>,
+    /// Kept as it was read, because that is what was signed, and compressors differ. A set that
+    /// is never written is never compressed.
+    compressed: OnceLock<Vec<u8>>,
 }
 
 impl AgentSet {
     pub fn len(&self) -> u64 {
-        self.bitmap.iter().map(|byte| u64::from(byte.count_ones())).sum()
+        self.words().map(|word| u64::from(word.count_ones())).sum()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -34,8 +37,33 @@ impl AgentSet {
 
     /// The agents in order of ID.
     pub fn iter(&self) -> impl Iterator<Item = AgentId> {
-        let used = (0..).zip(&self.bitmap).filter(|&(_, &byte)| byte != 0);
-        used.flat_map(|(at, _)| at * 8..at * 8 + 8).map(AgentId).filter(|&it| self.contains(it))
+        (0..).zip(self.words()).filter(|&(_, word)| word != 0).flat_map(|(at, word)| {
+            let without_lowest = |bits: &u64| Some(bits & (bits - 1)).filter(|&it| it != 0);
+            let left = std::iter::successors(Some(word), without_lowest);
+            left.map(move |bits| AgentId(at * u64::BITS + bits.trailing_zeros()))
+        })
+    }
+
+    /// The agents that are in either set.
+    pub fn with(&self, other: &Self) -> Self {
+        let mut bitmap = self.bitmap.clone();
+        bitmap.resize(bitmap.len().max(other.bitmap.len()), 0);
+        bitmap.iter_mut().zip(&other.bitmap).for_each(|(own, other)| *own |= other);
+        Self { bitmap, compressed: OnceLock::new() }
+    }
+
+    /// The agents that are not in `other`.
+    pub fn without(&self, other: &Self) -> Self {
+        let mut bitmap = self.bitmap.clone();
+        bitmap.iter_mut().zip(&other.bitmap).for_each(|(own, other)| *own &= !other);
+        bitmap.truncate(bitmap.iter().rposition(|&it| it != 0).map_or(0, |last| last + 1));
+        Self { bitmap, compressed: OnceLock::new() }
+    }
+
+    fn words(&self) -> impl Iterator<Item = u64> {
+        let ((whole, rest), mut last) = (self.bitmap.as_chunks(), [0; 8]);
+        last[..rest.len()].copy_from_slice(rest);
+        whole.iter().copied().chain([last]).map(u64::from_le_bytes)
     }
 }
 
@@ -43,28 +71,25 @@ impl FromIterator<AgentId> for AgentSet {
     fn from_iter<I: IntoIterator<Item = AgentId>>(agents: I) -> Self {
         let mut bitmap = Vec::new();
         for agent in agents {
-            bitmap.resize(bitmap.len().max(agent.index() / 8 + 1), 0);
+            if bitmap.len() <= agent.index() / 8 {
+                bitmap.resize(agent.index() / 8 + 1, 0);
+            }
             bitmap[agent.index() / 8] |= 1 << (agent.0 % 8);
         }
-        Self { compressed: compress_to_vec_zlib(&bitmap, ZLIB_LEVEL), bitmap }
-    }
-}
-
-impl Default for AgentSet {
-    fn default() -> Self {
-        Self::from_iter([])
+        Self { bitmap, compressed: OnceLock::new() }
     }
 }
 
 impl PartialEq for AgentSet {
     fn eq(&self, other: &Self) -> bool {
-        self.iter().eq(other.iter())
+        self.bitmap == other.bitmap || self.iter().eq(other.iter())
     }
 }
 
 impl Serialize for AgentSet {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        hex::serialize(&self.compressed, to)
+        let compress = || compress_to_vec_zlib(&self.bitmap, ZLIB_LEVEL);
+        hex::serialize(self.compressed.get_or_init(compress), to)
     }
 }
 
@@ -73,12 +98,14 @@ impl<'de> Deserialize<'de> for AgentSet {
         let compressed: Vec<u8> = hex::deserialize(from)?;
         let bitmap = decompress_to_vec_zlib_with_limit(&compressed, MAX_BITMAP_BYTES)
             .map_err(|error| de::Error::custom(format!("a set of agents is damaged: {error}")))?;
-        Ok(Self { bitmap, compressed })
+        Ok(Self { bitmap, compressed: compressed.into() })
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use rand::{RngExt, SeedableRng, rngs::StdRng};
     use serde_json::json;
 
@@ -99,8 +126,23 @@ mod tests {
         for (share, most_bytes) in [(0.0001, 400), (0.05, 25_000), (0.5, 50_100), (1.0, 400)] {
             let set: AgentSet =
                 (0..400_000).filter(|_| rng.random_bool(share)).map(AgentId).collect();
-            assert!(set.compressed.len() <= most_bytes, "{} at {share}", set.compressed.len());
+            let bytes = json!(set).as_str().unwrap().len() / 2;
+            assert!(bytes <= most_bytes, "{bytes} at {share}");
             assert_eq!(serde_json::from_value::<AgentSet>(json!(set)).unwrap(), set);
+        }
+    }
+
+    #[test]
+    fn sets_of_any_lengths_are_joined_and_taken_from_each_other() {
+        let mut rng = StdRng::seed_from_u64(2);
+        for lengths in [[0, 70], [64, 65], [200, 7], [129, 128]] {
+            let [a, b] = lengths.map(|it| {
+                BTreeSet::from_iter((0..it).filter(|_| rng.random_bool(0.6)).map(AgentId))
+            });
+            let [one, other] = [&a, &b].map(|it| AgentSet::from_iter(it.iter().copied()));
+            assert!(one.with(&other).iter().eq(&a | &b));
+            assert!(one.without(&other).iter().eq(&a - &b));
+            assert_eq!(one.len(), a.len() as u64);
         }
     }
 

@@ -10,7 +10,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{AskOptions, Group, HostCounts, ListVersion, OtherGroups, QueryId, Version, WaitedFor};
+use crate::{
+    AskOptions, Group, GroupsSummary, HostCounts, ListVersion, OtherGroups, QueryId, Version,
+    WaitedFor,
+};
 
 /// The warning on an answer whose querier could not confirm what it knows of the fleet. Queriers
 /// of different releases know such an answer by these very words, so they must not change.
@@ -29,6 +32,9 @@ pub const ALL_SWITCHED_OFF: &str = "the hosts that could match, by their labels,
 /// Why an answer is `incomplete` after a restore.
 pub const REGISTRY_INCOMPLETE: &str = "the ledger was restored, and the registry may lack hosts; see \
     `tallyproof restore status`";
+
+/// Where an interval ends if any number of hosts may match. No fleet can have more.
+pub const NO_UPPER_END: u64 = u32::MAX as u64;
 
 /// What the analyst is told.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -87,7 +93,8 @@ pub struct Answer {
     pub matching_receipts: Option<u64>,
     /// Holds the true count, whoever chose the hosts that were not heard. It allows that every
     /// host in scope matches that was unheard, away or switched off, or on which the question failed.
-    /// If the querier was out of touch with the others, it runs up to `registered`.
+    /// It ends at 4294967295, which stands for no upper end, if there may be hosts that the querier
+    /// does not know of: it was out of touch with the others, or a restore is unfinished.
     pub interval: Option<[u64; 2]>,
     /// Holds the true count 95% of the time, but only if chance chose the scattered hosts that were
     /// not heard. Like `interval`, it allows that all match which are switched off, or in an unheard
@@ -102,7 +109,7 @@ pub struct Answer {
     /// reason to doubt `count`.
     pub exact: bool,
     /// With `group_by`, the matches by its value, largest first. At most 100, except that those
-    /// by `store` or `region` are all there.
+    /// by `store` or `region` are all there. `/v1/queries/{id}/groups` has them all, with their hosts.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub groups: Option<Vec<Group>>,
     /// What `groups` had no room for.
@@ -112,9 +119,17 @@ pub struct Answer {
     /// hosts may match. Each has a `count` of 0. At most 100, the least known first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unheard_groups: Vec<Group>,
-    /// Whether the groups were counted host by host, and not estimated from a sample.
+    /// Whether every match that was heard is counted in its group, and the question was answered in
+    /// time. Before evidence version 4, groups of over 512 matches were estimates.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub groups_exact: Option<bool>,
+    /// How many groups were counted without the text of their value, because there were too many, or
+    /// none of their hosts sent it. Their hosts are known all the same.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unnamed_groups: Option<u64>,
+    /// If any group's value is a number.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub groups_summary: Option<GroupsSummary>,
     /// How many hosts were heard and said no, and the `not_asked`, which cannot match. Before
     /// evidence version 4, it also counted the hosts on which the question failed.
     pub complement: Option<u64>,
@@ -210,13 +225,18 @@ impl Answer {
         self.evidence_version < Some(Version::V4.into())
     }
 
-    /// Widens the intervals, but for the likely one, until they rule out no machine that is known.
-    pub fn allow_for_every_host(&mut self) {
-        let Some([_, most]) = self.interval else { return };
-        let all = self.registered + self.unregistered;
-        let ruled_out = all.saturating_sub(most);
-        self.upper_ends().for_each(|most| *most = all.min(*most + ruled_out));
-        self.certain = Some(false);
+    /// Takes the upper end off every interval but the likely one. Machines that the querier does not
+    /// know of cannot be counted, so the size of its registry is no bound.
+    pub fn allow_for_any_number(&mut self) {
+        if self.interval.is_some() {
+            self.upper_ends().for_each(|most| *most = NO_UPPER_END);
+            self.certain = Some(false);
+        }
+    }
+
+    /// Whether there may be hosts that the querier does not know of, whatever the `reason` says.
+    pub fn has_no_upper_end(&self) -> bool {
+        matches!(self.interval, Some([_, NO_UPPER_END])) || self.is_out_of_touch()
     }
 
     /// Widens every interval by some machines whose labels are not known.

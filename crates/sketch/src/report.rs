@@ -1,9 +1,48 @@
+use std::iter;
+
 use serde::{Deserialize, Serialize};
 use tallyproof_registry::{AgentId, PublicKey, Registry, RelayId, SecretKey, Signature};
 
 use crate::{Digest, Witness};
 
-/// Witnesses that a relay passes up, under its own signature.
+/// The query of each witness of a report, by its position in the sweep or by its digest.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PerWitness<T> {
+    pub first: T,
+    /// Those of the next witnesses. The last query that is given stands for all the rest.
+    pub later: Vec<T>,
+}
+
+impl<T: Copy + PartialEq> PerWitness<T> {
+    /// The shortest form of these queries. `None` if there are none.
+    pub fn new(queries: impl IntoIterator<Item = T>) -> Option<Self> {
+        let mut all = Vec::from_iter(queries);
+        while matches!(all[..], [.., before, last] if before == last) {
+            all.pop();
+        }
+        let (&first, later) = all.split_first()?;
+        Some(Self { first, later: later.to_vec() })
+    }
+
+    /// Never ends.
+    pub fn iter(&self) -> impl Iterator<Item = T> {
+        let last = *self.later.last().unwrap_or(&self.first);
+        iter::once(self.first).chain(self.later.iter().copied()).chain(iter::repeat(last))
+    }
+
+    pub fn try_map<U>(&self, map: impl Fn(T) -> Option<U>) -> Option<PerWitness<U>> {
+        let later = self.later.iter().map(|&it| map(it)).collect::<Option<_>>()?;
+        Some(PerWitness { first: map(self.first)?, later })
+    }
+}
+
+impl<T> From<T> for PerWitness<T> {
+    fn from(only: T) -> Self {
+        Self { first: only, later: Vec::new() }
+    }
+}
+
+/// Witnesses that a relay passes up, under one signature of its own. They may be of several queries.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Report {
@@ -17,7 +56,7 @@ impl Report {
     /// covers those keys. Returns `None` if a key is unknown.
     pub fn sign(
         key: &SecretKey,
-        query: &Digest,
+        query: &PerWitness<Digest>,
         relay: RelayId,
         witnesses: Vec<Witness>,
         agent_key: impl Fn(AgentId) -> Option<PublicKey>,
@@ -31,7 +70,7 @@ impl Report {
     pub fn is_signed_by(
         &self,
         key: &PublicKey,
-        query: &Digest,
+        query: &PerWitness<Digest>,
         agent_key: impl Fn(AgentId) -> Option<PublicKey>,
     ) -> bool {
         self.signed_bytes(query, agent_key).is_some_and(|text| key.verify(&text, &self.signature))
@@ -39,18 +78,18 @@ impl Report {
 
     pub fn signed_bytes(
         &self,
-        query: &Digest,
+        query: &PerWitness<Digest>,
         agent_key: impl Fn(AgentId) -> Option<PublicKey>,
     ) -> Option<Vec<u8>> {
-        let mut bytes = self.bytes_without_keys(b"tallyproof report v2", query);
+        let mut bytes = self.bytes_without_keys(&heading(query)?);
         for witness in &self.witnesses {
             bytes.extend(agent_key(witness.agent)?.0.0);
         }
         Some(bytes)
     }
 
-    fn bytes_without_keys(&self, domain: &[u8], query: &Digest) -> Vec<u8> {
-        let mut bytes = [domain, &query.0, &self.relay.0.to_be_bytes()].concat();
+    fn bytes_without_keys(&self, heading: &[u8]) -> Vec<u8> {
+        let mut bytes = [heading, &self.relay.0.to_be_bytes()].concat();
         for witness in &self.witnesses {
             bytes.extend(witness.agent.0.to_be_bytes());
             bytes.extend(witness.seal.to_bytes());
@@ -60,18 +99,35 @@ impl Report {
     }
 }
 
+/// What a relay's signed bytes begin with. `None` if there are too many queries to count in a byte.
+fn heading(query: &PerWitness<Digest>) -> Option<Vec<u8>> {
+    let mut bytes = match u8::try_from(query.later.len()).ok()? {
+        0 => b"tallyproof report v2".to_vec(),
+        later => [b"tallyproof report v3".as_slice(), &[later]].concat(),
+    };
+    bytes.extend(query.iter().take(1 + query.later.len()).flat_map(|it| it.0));
+    Some(bytes)
+}
+
 /// A relay's signature on a witness that is not valid for the query that it was reported for.
 ///
 /// An honest relay never produces a proof. It signs only witnesses that it has verified, and its
-/// signature covers the query's digest and the agents' keys.
+/// signature covers the queries' digests and the agents' keys.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Proof {
     pub query_digest: Digest,
+    /// See [`PerWitness::later`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub later_digests: Vec<Digest>,
     pub report: Report,
 }
 
 impl Proof {
+    pub fn new(query: PerWitness<Digest>, report: Report) -> Self {
+        Self { query_digest: query.first, later_digests: query.later, report }
+    }
+
     pub fn relay(&self) -> RelayId {
         self.report.relay
     }
@@ -79,17 +135,19 @@ impl Proof {
     /// Whether the proof convicts its relay. A witness of an agent that `registry` does not know
     /// proves nothing, because the agent may have enrolled in a later version.
     pub fn holds(&self, registry: &Registry) -> bool {
-        let Self { query_digest, report } = self;
+        let report = &self.report;
+        let query = PerWitness { first: self.query_digest, later: self.later_digests.clone() };
         let agent_key = |agent| registry.agent_key(agent);
-        let is_forged = |witness: &Witness| {
-            agent_key(witness.agent).is_some_and(|key| witness.check(query_digest, &key).is_none())
+        let is_forged = |(digest, witness): (Digest, &Witness)| {
+            agent_key(witness.agent).is_some_and(|key| witness.check(&digest, &key).is_none())
         };
         // Reports of the first release did not cover the agents' keys. Such proofs remain valid.
-        let first_release = report.bytes_without_keys(b"tallyproof report v1", query_digest);
+        let first_release =
+            report.bytes_without_keys(&[b"tallyproof report v1", &query.first.0[..]].concat());
         let is_signed = registry.relays.get(report.relay.index()).is_some_and(|relay| {
-            report.is_signed_by(&relay.key, query_digest, agent_key)
-                || relay.key.verify(&first_release, &report.signature)
+            report.is_signed_by(&relay.key, &query, agent_key)
+                || (query.later.is_empty() && relay.key.verify(&first_release, &report.signature))
         });
-        is_signed && report.witnesses.iter().any(is_forged)
+        is_signed && query.iter().zip(&report.witnesses).any(is_forged)
     }
 }

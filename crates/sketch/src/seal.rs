@@ -6,7 +6,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use sha2::{Digest as _, Sha256, Sha512};
 use tallyproof_registry::{Bytes, Secret};
 
-use crate::{Digest, GroupValue, Verdict, Witness, Wording};
+use crate::{Digest, Fingerprint, GroupValue, Verdict, Wording};
 
 type Ciphertext = Bytes<{ GroupValue::BYTES }>;
 
@@ -17,8 +17,7 @@ const MARK: Bytes<8> = Bytes([0xff; 8]);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Seal {
     pub hash: Bytes<16>,
-    /// The encrypted group value. It is present whenever the question has groups, whatever the
-    /// verdict.
+    /// The encrypted start of a group value. Only seals from before evidence version 4 have one.
     pub value: Option<Ciphertext>,
 }
 
@@ -27,55 +26,45 @@ pub struct Seal {
 pub struct Opening {
     pub salt: Bytes<16>,
     pub verdict: Verdict,
-    /// Empty unless the question has groups and the host matches.
-    pub value: GroupValue,
+    /// As in the host's receipt. Zeros if that has none.
+    pub fingerprint: Fingerprint,
 }
 
 impl Opening {
     pub fn new(agent_secret: &Secret, query: &Digest, verdict: Verdict) -> Self {
         let salt = Bytes::truncated(blake3::keyed_hash(&agent_secret.0, &query.0).as_bytes());
-        Self { salt, verdict, value: GroupValue::EMPTY }
-    }
-
-    /// Opens a seal by trying each verdict. `None` means that the agent's seal is invalid.
-    pub fn of(
-        witness: &Witness,
-        agent_secret: &Secret,
-        query: &Digest,
-        wording: Wording<'_>,
-    ) -> Option<Self> {
-        let mut opening = Self::new(agent_secret, query, Verdict::NoMatch);
-        if let Some(ciphertext) = witness.seal.value {
-            let padded = opening.apply_keystream(&witness.seal.hash, ciphertext.0);
-            opening.value = GroupValue::from_padded(padded)?;
-        }
-        [Verdict::NoMatch, Verdict::Match, Verdict::Error, Verdict::Lacking]
-            .map(|verdict| Self { verdict, ..opening })
-            .into_iter()
-            .find(|opening| opening.seal(wording) == witness.seal)
+        Self { salt, verdict, fingerprint: Fingerprint::default() }
     }
 
     /// The seal covers the question's plaintext, so that evidence can show what was asked without
     /// revealing the key that encrypted the sweep.
     pub fn seal<'a>(&self, wording: impl Into<Wording<'a>>) -> Seal {
-        let wording @ Wording { expression, group_by, .. } = wording.into();
-        let begin = |domain| {
-            Sha256::new_with_prefix(domain)
-                .chain_update(self.salt.0)
-                .chain_update([self.verdict as u8])
-        };
-        let Some(group_by) = group_by else {
-            let hash = begin("tallyproof seal v1").chain_update(expression);
-            return Bytes::truncated(&hash.chain_update(wording.terms()).finalize()).into();
-        };
-        let hash = begin("tallyproof seal v2")
-            .chain_update(self.value.padded())
-            .chain_update((expression.len() as u32).to_be_bytes())
+        let wording = wording.into();
+        match wording.group_by {
+            None => self.hash("tallyproof seal v1", &[], wording),
+            Some(_) => self.hash("tallyproof seal v3", &self.fingerprint.0, wording),
+        }
+        .into()
+    }
+
+    /// The seal of a grouped question before evidence version 4.
+    pub(crate) fn seal_with_value(&self, wording: Wording<'_>, value: GroupValue) -> Seal {
+        let hash = self.hash("tallyproof seal v2", &value.padded(), wording);
+        Seal { hash, value: Some(Bytes(self.apply_keystream(&hash, value.padded()))) }
+    }
+
+    fn hash(&self, domain: &str, value: &[u8], wording: Wording<'_>) -> Bytes<16> {
+        let Wording { expression, group_by, .. } = wording;
+        let length = (expression.len() as u32).to_be_bytes();
+        let hash = Sha256::new_with_prefix(domain)
+            .chain_update(self.salt.0)
+            .chain_update([self.verdict as u8])
+            .chain_update(value)
+            .chain_update(group_by.map_or(&[][..], |_| &length))
             .chain_update(expression)
-            .chain_update(group_by)
+            .chain_update(group_by.unwrap_or_default())
             .chain_update(wording.terms());
-        let hash = Bytes::truncated(&hash.finalize());
-        Seal { hash, value: Some(Bytes(self.apply_keystream(&hash, self.value.padded()))) }
+        Bytes::truncated(&hash.finalize())
     }
 
     /// `hash` covers the value, so no two values ever share a keystream.
@@ -154,8 +143,6 @@ impl<'de> de::Visitor<'de> for SealVisitor {
 
 #[cfg(test)]
 mod tests {
-    use tallyproof_registry::AgentId;
-
     use super::*;
 
     const SECRET: Secret = Bytes([1; 32]);
@@ -163,41 +150,35 @@ mod tests {
     const GROUPED: Wording =
         Wording { expression: "true", group_by: Some("patch"), since_s: None, lists: &[] };
 
-    fn opening(verdict: Verdict, json: &str) -> Opening {
-        Opening { value: GroupValue::new(json), ..Opening::new(&SECRET, &QUERY, verdict) }
-    }
-
-    fn open(seal: Seal, wording: Wording) -> Option<Opening> {
-        let witness = Witness { agent: AgentId(0), seal, signature: Bytes::default() };
-        Opening::of(&witness, &SECRET, &QUERY, wording)
+    fn opening(verdict: Verdict, byte: u8) -> Opening {
+        Opening { fingerprint: Bytes([byte; 8]), ..Opening::new(&SECRET, &QUERY, verdict) }
     }
 
     #[test]
-    fn a_seal_has_one_size_without_groups_and_one_with_them() {
-        let long = format!("{:?}", "é".repeat(100));
-        for opening in [opening(Verdict::NoMatch, ""), opening(Verdict::Match, &long)] {
-            for (seal, size) in [(opening.seal("true"), 16), (opening.seal(GROUPED), 88)] {
+    fn a_seal_has_one_size_and_one_of_an_earlier_release_is_still_read() {
+        let long = GroupValue::new(&format!("{:?}", "é".repeat(100)));
+        for opening in [opening(Verdict::NoMatch, 0), opening(Verdict::Match, 7)] {
+            let old = opening.seal_with_value(GROUPED, long);
+            for (seal, size) in [(opening.seal("true"), 16), (opening.seal(GROUPED), 16), (old, 88)]
+            {
                 let bytes = postcard::to_stdvec(&seal).unwrap();
                 assert_eq!((bytes.len(), &bytes), (size, &seal.to_bytes()));
                 assert_eq!(postcard::from_bytes(&bytes), Ok(seal));
                 assert_eq!(serde_json::from_value::<Seal>(serde_json::json!(seal)).unwrap(), seal);
             }
-            assert_eq!(open(opening.seal(GROUPED), GROUPED), Some(opening));
         }
     }
 
     #[test]
-    fn a_seal_opens_only_unchanged_and_for_its_own_question() {
-        let seal = opening(Verdict::Match, "7").seal(GROUPED);
-        let mut changed = seal;
-        changed.value.as_mut().unwrap().0[0] ^= 1;
-        assert_eq!(open(changed, GROUPED), None);
-        assert_eq!(open(seal.hash.into(), GROUPED), None);
-        assert_eq!(open(seal, "true".into()), None);
-        assert_eq!(
-            open(seal, Wording { expression: "truep", group_by: Some("atch"), ..GROUPED }),
-            None
-        );
+    fn a_seal_covers_the_verdict_the_fingerprint_and_both_texts() {
+        let own = opening(Verdict::Match, 7);
+        let others = [
+            opening(Verdict::Error, 7).seal(GROUPED),
+            opening(Verdict::Match, 8).seal(GROUPED),
+            own.seal("true"),
+            own.seal(Wording { expression: "truep", group_by: Some("atch"), ..GROUPED }),
+        ];
+        assert!(!others.contains(&own.seal(GROUPED)));
     }
 
     #[test]
@@ -211,8 +192,8 @@ mod tests {
             let all =
                 [&periods[..], &lists.each_ref().map(|lists| Wording { lists, ..plain })].concat();
             for (sealed, opened) in all.iter().flat_map(|a| all.iter().map(move |b| (*a, *b))) {
-                let seal = opening(Verdict::Lacking, "").seal(sealed);
-                assert_eq!(open(seal, opened).is_some(), sealed == opened);
+                let opening = opening(Verdict::Lacking, 0);
+                assert_eq!(opening.seal(sealed) == opening.seal(opened), sealed == opened);
             }
         }
     }

@@ -6,7 +6,7 @@ use crate::{Coverage, Sketch, Tolerance};
 pub const STANDARD_ERRORS: f64 = 2.1;
 
 /// The share of the matches that may be withheld or probably hidden.
-const TOLERATED_LOSS: f64 = 0.1;
+pub const TOLERATED_LOSS: f64 = 0.1;
 
 /// A question has not been answered if it fails on this share of the heard hosts in its scope.
 const MOSTLY_FAILED: f64 = 0.75;

@@ -22,12 +22,14 @@ pub enum WaitedFor {
     DirectPath,
     /// The signatures of hosts in the sample.
     Witnesses,
+    /// The texts of the groups' values.
+    Values,
     /// The question's time ran out.
     Deadline,
 }
 
 impl WaitedFor {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Replies,
         Self::MissingHosts,
         Self::SlowHosts,
@@ -35,6 +37,7 @@ impl WaitedFor {
         Self::SilentStores,
         Self::DirectPath,
         Self::Witnesses,
+        Self::Values,
         Self::Deadline,
     ];
 }

@@ -25,15 +25,14 @@ impl Witness {
 
     /// All of them, or `None` if any is invalid.
     pub fn check_all(
-        witnesses: &[(Self, PublicKey)],
-        query: &Digest,
+        witnesses: &[(Self, Digest, PublicKey)],
         rng: &mut impl CryptoRng,
     ) -> Option<Vec<Checked>> {
-        let item = |(witness, key): &(Self, PublicKey)| {
+        let item = |(witness, query, key): &(Self, Digest, PublicKey)| {
             (*key, Self::signed_bytes(query, witness.agent, &witness.seal), witness.signature)
         };
         verify_all(&witnesses.iter().map(item).collect::<Vec<_>>(), rng)
-            .then(|| witnesses.iter().map(|(witness, _)| Checked(*witness)).collect())
+            .then(|| witnesses.iter().map(|(witness, ..)| Checked(*witness)).collect())
     }
 
     pub fn signed_bytes(query: &Digest, agent: AgentId, seal: &Seal) -> Vec<u8> {

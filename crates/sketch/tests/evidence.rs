@@ -52,20 +52,30 @@ static GENUINE: LazyLock<Value> = LazyLock::new(|| {
         let opening = Opening::new(&REGISTRY.agent_secret(&fleet_key(), agent), &digest, verdict);
         let witness = Witness::sign(&key(agent.0), &digest, agent, opening.seal(EXPRESSION));
         let (host, salt) = (format!("h{}", agent.0), opening.salt);
-        OpenedWitness { host, agent, verdict, salt, value: None, signature: witness.signature }
+        OpenedWitness {
+            host,
+            agent,
+            verdict,
+            salt,
+            fingerprint: None,
+            value: None,
+            signature: witness.signature,
+        }
     };
     let signers = (0..59).map(AgentId).chain(complement.iter().skip(1));
     let forged =
         Witness { agent: AgentId(0), seal: Bytes([4; 16]).into(), signature: Bytes([5; 64]) };
-    let report =
-        Report::sign(&key(241), &digest, RelayId(1), vec![forged], |it| REGISTRY.agent_key(it))
-            .unwrap();
+    let report = Report::sign(&key(241), &digest.into(), RelayId(1), vec![forged], |it| {
+        REGISTRY.agent_key(it)
+    })
+    .unwrap();
     let fleet = HostCounts { heard: 193, unheard: 2, away: 1, switched_off: 3 };
     let statement = Statement {
         version: Statement::VERSION,
         id: query.id,
         expression: EXPRESSION.into(),
         group_by: None,
+        groups: None,
         patience_ms: None,
         waited_for: None,
         reads_indicators: false,
@@ -107,9 +117,10 @@ static GENUINE: LazyLock<Value> = LazyLock::new(|| {
         switched_off_matches: [AgentId(197)].into_iter().collect(),
         ruled_out: set([]),
         unheard_stores: vec!["s9".into()],
-        proofs: vec![Proof { query_digest: digest, report }],
+        proofs: vec![Proof::new(digest.into(), report)],
         suspected_relays: vec!["r0".into()],
         suspected_forgers: Vec::new(),
+        obstacle: None,
     };
     json!(statement.conclude(&REGISTRY, &REGISTRY.members_in(REGISTRY.version), &fleet_key()).1)
 });
@@ -296,7 +307,10 @@ fn the_interval_allows_for_dormant_hosts_and_for_those_that_the_registry_lacks()
         (it.coverage.unregistered, it.coverage.registry_incomplete) = (4, true);
     });
     assert_eq!((restored.likely_interval, restored.certain), (None, Some(false)));
-    assert_eq!(outcome(restored), (Status::Incomplete, [60, 204], 3, 0));
+    assert_eq!(
+        outcome(restored),
+        (Status::Incomplete, [60, tallyproof_sketch::NO_UPPER_END], 3, 0)
+    );
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use tallyproof_daemon::cli::Service;
+use tallyproof_daemon::saver::Saver;
 use tallyproof_querier::config::QuerierConfig;
 use tallyproof_relay::RelayConfig;
 
@@ -23,6 +24,8 @@ pub struct Relay {
 #[derive(Subcommand)]
 enum RelayAction {
     List(analyst::Relays),
+    Paths(analyst::ListPaths),
+    Zone(analyst::SetZone),
     Remove(members::RemoveRelay),
     Lift(members::Lift),
     /// Run a relay. This is the default
@@ -51,11 +54,18 @@ impl Relay {
     pub fn run(self) -> Result<ExitCode> {
         match self.action.unwrap_or(RelayAction::Run(self.service)) {
             RelayAction::List(list) => return analyst::Command::Relays(list).run(),
+            RelayAction::Paths(paths) => paths.run()?,
+            RelayAction::Zone(zone) => zone.run()?,
             RelayAction::Remove(remove) => remove.run()?,
             RelayAction::Lift(lift) => lift.run()?,
             RelayAction::Run(service) => {
                 let config = RelayConfig::load(&service.start("relay"))?;
-                tallyproof_relay::run(config, |link| link, |relay, _, _| relay)?;
+                tallyproof_relay::run(
+                    config,
+                    Saver::lingering(),
+                    |link| link,
+                    |relay, _, _| relay,
+                )?;
             }
         }
         Ok(ExitCode::SUCCESS)

@@ -71,7 +71,7 @@ pub struct Certify {
 #[command(after_help = "Examples:
   tallyproof enrol agent
   tallyproof enrol agent --store s0017 --region west
-  tallyproof enrol relay r0042 192.0.2.42:7442")]
+  tallyproof enrol relay r0042 192.0.2.42:7442 --zone frankfurt")]
 pub struct Enrol {
     #[command(subcommand)]
     role: NodeKind,
@@ -90,6 +90,9 @@ enum NodeKind {
         /// move a relay, enrol it again with the new address
         #[arg(value_name = "HOST:PORT")]
         address: String,
+        /// What the relay can fail together with, such as its data centre. Paths are spread over zones
+        #[arg(long)]
+        zone: Option<String>,
     },
 }
 
@@ -162,9 +165,9 @@ impl Enrol {
     pub fn run(self) -> Result<()> {
         match self.role {
             NodeKind::Agent(agent) => agent.run(self.enrolling, "tallyproof agent"),
-            NodeKind::Relay { name, address } => {
+            NodeKind::Relay { name, address, zone } => {
                 self.enrolling.run("relay", "tallyproof relay", |dir, data_dir, fleet| {
-                    tallyproof_relay::enrol(dir, data_dir, fleet, name, address)
+                    tallyproof_relay::enrol(dir, data_dir, fleet, name, address, zone)
                 })
             }
         }

@@ -1,14 +1,13 @@
 //! Getting one answer in time from queriers that may die, freeze or be cut off at any moment.
 //!
 //! A second query costs the whole fleet as much as the first, so a slow reply alone does not cause
-//! a retry. While it waits, the client probes the querier's `/readyz`, and asks the next querier
-//! only if a probe fails. All attempts share an idempotency key, so only one answer is saved. When
-//! it is too late for another attempt, the client makes a *last call*: it asks the idle queriers
-//! whether an answer has been saved under that key.
+//! a retry: `lookout.rs` decides on that. All attempts share an idempotency key, so only one answer
+//! is saved. When it is too late for another attempt, the client makes a *last call*: it asks the
+//! idle queriers whether an answer has been saved under that key.
 //!
 //! A querier that cannot save refuses any request with a key. If the refusals last longer than an
-//! election, and no ready querier is working on the question, the client also asks without the key,
-//! and gets a count that is not saved.
+//! election, and no ready querier is working on the question, the client also says that a count
+//! which is not saved will do.
 
 use std::sync::mpsc::{self, Sender};
 use std::thread;
@@ -19,6 +18,7 @@ use serde_json::{Value, json};
 use tallyproof_sketch::{AskOptions, CANNOT_RULE_OUT};
 use ureq::http::Method;
 
+use super::lookout::Lookout;
 use super::{Client, GIVE_UP_AFTER, QUERIES, Reply, question_json};
 
 /// The time allowed for a reply to travel back from the querier.
@@ -28,8 +28,8 @@ const TRAVEL: Duration = Duration::from_millis(150);
 const LEAST_USEFUL: Duration = Duration::from_millis(1000);
 /// The last call is made with this much left. By then every query has stopped collecting.
 const LAST_CALL: Duration = Duration::from_millis(700);
-/// How often the querier is probed, and how long it has to pass a probe.
-const PROBE_EVERY: Duration = Duration::from_millis(350);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// The pause after an attempt fails, once every querier has been tried.
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 /// The mean pause before retrying after a 429. It is short, because bursts pass quickly and a
@@ -44,60 +44,53 @@ const ELECTION: Duration = Duration::from_millis(1750);
 pub fn ask(client: &Client, expression: &str, options: &AskOptions) -> Result<Reply> {
     let deadline = client.deadline.unwrap_or_else(|| Instant::now() + GIVE_UP_AFTER);
     let key = hex::encode(rand::random::<[u8; 16]>());
-    let question = Question { expression, options, key: Some(&key) };
-    let mut unkeyed =
-        Unkeyed { from: deadline - (GIVE_UP_AFTER - ELECTION), asked: Vec::new(), open: 0 };
-    // The querier of the newest attempt, for as long as it passes its probes.
-    let mut able = None;
+    let question = Question { expression, options, key: &key };
+    let mut fallback =
+        Fallback { from: deadline - (GIVE_UP_AFTER - ELECTION), asked: Vec::new(), open: 0 };
     let (sender, events) = mpsc::channel();
-    let mut turns = client.in_order().collect::<Vec<_>>().into_iter().cycle();
+    let mut lookout = Lookout::new(client.in_order(), Instant::now());
     let mut waiting_on = Vec::new();
-    let mut attempts = 0;
     let mut best = Err(anyhow!("no querier replied within 5 s"));
-    let mut newest = Watch::Failed { retry_at: Instant::now() };
     let mut last_calls_open = None;
 
     while let Some(left) = deadline.checked_duration_since(Instant::now()) {
-        let is_hopeless = left < LEAST_USEFUL && waiting_on.is_empty() && unkeyed.open == 0;
+        let is_hopeless = left < LEAST_USEFUL && waiting_on.is_empty() && fallback.open == 0;
         if last_calls_open.is_none() && (is_hopeless || left <= LAST_CALL) {
             let idle = client.in_order().filter(|querier| !waiting_on.contains(querier));
             let calls = idle.map(|querier| last_call(client, querier, &question, left, &sender));
             last_calls_open = Some(calls.count());
         }
-        match newest {
-            _ if is_hopeless && last_calls_open == Some(0) => break,
-            _ if Instant::now() < newest.due() => {}
-            Watch::Trusted { querier, .. } => {
-                probe(client, querier, &sender);
-                newest = Watch::Probed { querier, fails_at: Instant::now() + PROBE_EVERY };
-            }
-            Watch::Probed { .. } | Watch::Failed { .. } => {
-                able = None;
-                let idle = turns.by_ref().take(client.urls.len()).find(|q| !waiting_on.contains(q));
-                newest = match idle.filter(|_| left >= LEAST_USEFUL) {
-                    Some(querier) => {
-                        attempt(client, querier, &question, left, &sender);
-                        waiting_on.push(querier);
-                        attempts += 1;
-                        Watch::Trusted { querier, probe_at: Instant::now() + PROBE_EVERY }
-                    }
-                    None => Watch::Failed { retry_at: Instant::now() + RETRY_AFTER },
-                };
-            }
+        if is_hopeless && last_calls_open == Some(0) {
+            break;
         }
-        let limit = if last_calls_open.is_some() { deadline } else { deadline - LAST_CALL };
-        let wait = newest.due().min(limit).saturating_duration_since(Instant::now());
-        let events = events.recv_timeout(wait);
-        if let Some(querier) = events.as_ref().ok().and_then(Event::cannot_save)
-            && able.is_none_or(|able| able == querier)
+        // What has arrived is read first, in case it was this process that stood still.
+        let event = events.try_recv().or_else(|_| {
+            if left >= LEAST_USEFUL {
+                if let Some(querier) = lookout.next_attempt(Instant::now(), &waiting_on) {
+                    attempt(client, querier, &question, left, &sender);
+                    waiting_on.push(querier);
+                }
+                lookout
+                    .probes(Instant::now())
+                    .into_iter()
+                    .for_each(|it| probe(client, it, &sender));
+            }
+            events.recv_timeout(LOOK_EVERY.min(left))
+        });
+        let now = Instant::now();
+        let unable = match event {
+            Ok(Event::Ended(querier, Ok(Reply { status: 503, .. }))) => Some(querier),
+            Ok(Event::Probed { querier, is_ready: Some(false) }) => Some(querier)
+                .filter(|it| waiting_on.contains(it) && lookout.is_long_unready(*it, now)),
+            _ => None,
+        };
+        if let Some(querier) = unable.filter(|&it| lookout.able(now).is_none_or(|able| able == it))
         {
-            unkeyed.ask(client, querier, &question, deadline, &sender);
+            fallback.ask(client, querier, &question, deadline, &sender);
         }
-        match events {
-            Ok(Event::Ready(querier)) if newest.querier() == Some(querier) => {
-                able = Some(querier);
-                newest = Watch::Trusted { querier, probe_at: newest.due() };
-            }
+        match event {
+            Ok(Event::Progress(querier)) => lookout.heard(querier, now),
+            Ok(Event::Probed { querier, is_ready }) => lookout.probed(querier, is_ready, now),
             Ok(Event::Ended(querier, outcome)) => {
                 waiting_on.retain(|other| *other != querier);
                 if preference(&outcome) == Preference::Final {
@@ -107,7 +100,7 @@ pub fn ask(client: &Client, expression: &str, options: &AskOptions) -> Result<Re
                 if preference(&outcome) >= preference(&best) {
                     best = outcome;
                 }
-                let all_tried = attempts >= client.urls.len();
+                let all_tried = lookout.has_tried_all();
                 let pause = match preference(&best) {
                     _ if !all_tried => Duration::ZERO,
                     Preference::Overloaded => OVERLOAD_PAUSE.mul_f64(rand::random_range(0.5..1.5)),
@@ -115,20 +108,18 @@ pub fn ask(client: &Client, expression: &str, options: &AskOptions) -> Result<Re
                 };
                 let is_settled = preference(&best) == Preference::Overloaded
                     && Instant::now() + pause + WORTH_QUEUEING > deadline;
-                if all_tried && waiting_on.is_empty() && unkeyed.open == 0 && is_settled {
+                if all_tried && waiting_on.is_empty() && fallback.open == 0 && is_settled {
                     break;
                 }
-                if newest.querier() == Some(querier) {
-                    newest = Watch::Failed { retry_at: Instant::now() + pause };
-                }
+                lookout.failed(querier, now + pause);
             }
-            Ok(Event::Unkeyed(querier, outcome)) => {
-                unkeyed.open -= 1;
+            Ok(Event::Fallback(querier, outcome)) => {
+                fallback.open -= 1;
                 match preference(&outcome) {
                     Preference::Final => return outcome,
                     // The querier refused without running a query, so it may be asked again.
                     refused if refused < Preference::Unsaved => {
-                        unkeyed.asked.retain(|q| *q != querier)
+                        fallback.asked.retain(|q| *q != querier)
                     }
                     _ => {}
                 }
@@ -145,7 +136,7 @@ pub fn ask(client: &Client, expression: &str, options: &AskOptions) -> Result<Re
                     _ => {}
                 }
             }
-            Ok(Event::Ready(_) | Event::NotReady(_)) | Err(_) => {}
+            Err(_) => {}
         }
     }
     best
@@ -154,7 +145,7 @@ pub fn ask(client: &Client, expression: &str, options: &AskOptions) -> Result<Re
 struct Question<'a> {
     expression: &'a str,
     options: &'a AskOptions,
-    key: Option<&'a str>,
+    key: &'a str,
 }
 
 impl Question<'_> {
@@ -165,14 +156,15 @@ impl Question<'_> {
     }
 }
 
-/// The attempts without a key. Each querier gets one, since some may be cut off from the fleet too.
-struct Unkeyed {
+/// The attempts for which a count that is not saved will do. Each querier gets one, since some may
+/// be cut off from the fleet too.
+struct Fallback {
     from: Instant,
     asked: Vec<usize>,
     open: usize,
 }
 
-impl Unkeyed {
+impl Fallback {
     fn ask(
         &mut self,
         client: &Client,
@@ -183,56 +175,22 @@ impl Unkeyed {
     ) {
         let left = deadline.saturating_duration_since(Instant::now());
         if Instant::now() >= self.from && left >= LEAST_USEFUL && !self.asked.contains(&querier) {
-            attempt(client, querier, &Question { key: None, ..*question }, left, events);
+            let mut body = question.body(left - TRAVEL);
+            body["even_if_unsaved"] = true.into();
+            let (reply, events) = (post(client, querier, question, body, left), events.clone());
+            thread::spawn(move || events.send(Event::Fallback(querier, reply())).ok());
             self.asked.push(querier);
             self.open += 1;
         }
     }
 }
 
-/// The state of the newest attempt.
-#[derive(Clone, Copy)]
-enum Watch {
-    Trusted { querier: usize, probe_at: Instant },
-    Probed { querier: usize, fails_at: Instant },
-    Failed { retry_at: Instant },
-}
-
-impl Watch {
-    fn due(self) -> Instant {
-        match self {
-            Self::Trusted { probe_at: at, .. }
-            | Self::Probed { fails_at: at, .. }
-            | Self::Failed { retry_at: at } => at,
-        }
-    }
-
-    fn querier(self) -> Option<usize> {
-        match self {
-            Self::Trusted { querier, .. } | Self::Probed { querier, .. } => Some(querier),
-            Self::Failed { .. } => None,
-        }
-    }
-}
-
 enum Event {
-    Ready(usize),
-    NotReady(usize),
+    Progress(usize),
+    Probed { querier: usize, is_ready: Option<bool> },
     Ended(usize, Result<Reply>),
-    Unkeyed(usize, Result<Reply>),
+    Fallback(usize, Result<Reply>),
     LastCall(Result<Reply>),
-}
-
-impl Event {
-    /// The querier that this event shows to be unable to save, if any.
-    fn cannot_save(&self) -> Option<usize> {
-        match self {
-            Self::NotReady(querier) | Self::Ended(querier, Ok(Reply { status: 503, .. })) => {
-                Some(*querier)
-            }
-            _ => None,
-        }
-    }
 }
 
 /// Outcomes, from worst to best.
@@ -277,10 +235,14 @@ fn attempt(
     left: Duration,
     events: &Sender<Event>,
 ) {
+    let (alive, watcher) = (events.clone(), client.watcher.clone());
+    let client = client.watching(move |progress| {
+        alive.send(Event::Progress(querier)).ok();
+        watcher.iter().for_each(|watcher| watcher(progress));
+    });
     let body = question.body(left - TRAVEL);
-    let (reply, events) = (post(client, querier, question, body, left), events.clone());
-    let ended = if question.key.is_some() { Event::Ended } else { Event::Unkeyed };
-    thread::spawn(move || events.send(ended(querier, reply())).ok());
+    let (reply, events) = (post(&client, querier, question, body, left), events.clone());
+    thread::spawn(move || events.send(Event::Ended(querier, reply())).ok());
 }
 
 fn last_call(
@@ -303,18 +265,16 @@ fn post(
     body: Value,
     timeout: Duration,
 ) -> impl FnOnce() -> Result<Reply> + use<> {
-    let (client, key, body) = (client.clone(), question.key.map(String::from), body.to_string());
-    move || client.send(querier, Method::POST, QUERIES, body.as_bytes(), key.as_deref(), timeout)
+    let (client, key, body) = (client.clone(), question.key.to_owned(), body.to_string());
+    move || client.send(querier, Method::POST, QUERIES, body.as_bytes(), Some(&key), timeout)
 }
 
 fn probe(client: &Client, querier: usize, events: &Sender<Event>) {
     let (client, events) = (client.clone(), events.clone());
     thread::spawn(move || {
-        let reply = client.send(querier, Method::GET, "/readyz", &[], None, PROBE_EVERY);
-        if let Ok(reply) = reply {
-            let told = if reply.status == 200 { Event::Ready } else { Event::NotReady };
-            events.send(told(querier)).ok();
-        }
+        let reply = client.send(querier, Method::GET, "/readyz", &[], None, PROBE_TIMEOUT);
+        let is_ready = reply.ok().map(|reply| reply.status == 200);
+        events.send(Event::Probed { querier, is_ready }).ok();
     });
 }
 

@@ -4,6 +4,7 @@ mod config;
 mod events;
 mod failover;
 mod look_up;
+mod lookout;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -33,7 +34,7 @@ use crate::signed_request::{ENCRYPTED, RequestHead, RequestSignature, SIGNATURE_
 const GIVE_UP_AFTER: Duration = Duration::from_millis(4850);
 /// Twice what a querier promises, so that a late reply is seen as late and not as lost.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
-/// The registry of a large fleet is tens of megabytes, as is an export, and a relay view several.
+/// The registry of a large fleet is hundreds of megabytes, as is an export, and a relay view tens.
 /// Other requests get the shorter timeout, since a querier that loses power in mid-reply never
 /// closes the connection.
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(300);
@@ -351,7 +352,8 @@ impl Client {
         }
         let request = request.body(body).with_context(|| format!("cannot request {url}{path}"))?;
         let is_download = DOWNLOADS.iter().any(|download| path.starts_with(download))
-            || path.contains("/export?");
+            || (path.starts_with(QUERIES)
+                && (path.contains("/export?") || path.contains("/hosts?")));
         let exchange = |max_idle_age| {
             let request = self
                 .http

@@ -1,12 +1,12 @@
 //! The sentences about an answer's groups.
 
-use tallyproof_sketch::{Answer, MAX_GROUPS, Status};
+use tallyproof_sketch::{Answer, GroupsSummary, MAX_GROUPS, Status};
 
 use super::reading::lists_only_some;
 use crate::figures::{floor_or_count, number, plural};
 
 pub fn are_groups_estimated(answer: &Answer) -> bool {
-    answer.groups_exact != Some(true) && lists_only_some(answer)
+    answer.is_before_version_4() && answer.groups_exact != Some(true) && lists_only_some(answer)
 }
 
 /// One group's count in a table.
@@ -30,7 +30,7 @@ pub fn about_groups(answer: &Answer) -> Option<String> {
         ),
         false => "Counted host by host.".into(),
     }];
-    if answer.status != Status::Verified {
+    if answer.status != Status::Verified || answer.has_no_upper_end() {
         remarks.push("Any of these may be low.".into());
     } else if groups.iter().any(|it| it.interval[0] < it.interval[1]) {
         let sure = if are_groups_estimated(answer) { "is 95% sure, and " } else { "" };
@@ -46,11 +46,31 @@ pub fn about_groups(answer: &Answer) -> Option<String> {
         let more = plural(others.values as u64, "more value");
         remarks.push(format!("Only the largest {} are listed, and not {more}.", groups.len()));
     }
+    if let Some(unnamed) = answer.unnamed_groups.filter(|&it| it > 0) {
+        remarks.push(format!(
+            "The text of {} was not fetched: there were too many, or no host sent it. Ask the hosts \
+             of an unnamed value again.",
+            plural(unnamed, "value")
+        ));
+    }
     if groups.iter().any(|it| it.cut) {
-        remarks.push("A value with … was cut off, and stands for all that start so.".into());
+        remarks.push(match answer.is_before_version_4() {
+            true => "A value with … was cut off, and stands for all that start so.".into(),
+            false => "A value with … is longer than is shown, and was counted whole.".into(),
+        });
     }
     if groups.iter().any(|it| it.failed) {
         remarks.push("Where it failed, a fact was missing or of the wrong type.".into());
     }
+    remarks.extend(answer.groups_summary.as_ref().and_then(about_summary));
     Some(remarks.join(" "))
+}
+
+fn about_summary(&GroupsSummary { hosts, left_out, .. }: &GroupsSummary) -> Option<String> {
+    let (some, all) = (number(hosts), number(hosts + left_out));
+    (left_out > 0).then(|| {
+        format!(
+            "The sum and the other figures are of the {some} of {all} matches that gave a number."
+        )
+    })
 }

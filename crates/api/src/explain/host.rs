@@ -45,7 +45,7 @@ pub fn verdict(answer: &Answer) -> Option<&'static str> {
             "Yes, it matches"
         }
         _ if answer.warnings.iter().any(|it| it == NO_HOST_IN_SCOPE)
-            && !answer.is_out_of_touch() =>
+            && !answer.has_no_upper_end() =>
         {
             "No enrolled host of this name could match"
         }

@@ -16,6 +16,7 @@ pub fn waiting(answer: &Answer) -> Option<String> {
         WaitedFor::SilentStores => "It waited for stores in which nobody was heard.",
         WaitedFor::DirectPath => "It waited for missing hosts to be asked without relays.",
         WaitedFor::Witnesses => "It waited for hosts to sign their verdicts.",
+        WaitedFor::Values => "It waited for hosts to send the text of their values.",
         WaitedFor::Deadline => "It waited until its time ran out.",
     };
     Some(match answer.patience_ms {

@@ -24,7 +24,7 @@ use crate::{
     LinkModel, ProfileOptions, Seed,
     hostile::Mode,
     larkspur,
-    options::share,
+    options::{SiteOptions, share},
     simulator::{FleetSpec, World},
 };
 
@@ -43,6 +43,8 @@ pub struct Settings {
     paths: u8,
     #[command(flatten)]
     profile: ProfileOptions,
+    #[command(flatten)]
+    sites: SiteOptions,
     /// Lose datagrams in outages of this length, instead of one by one
     #[arg(long, value_name = "MS", default_value_t = 0)]
     burst_ms: u32,
@@ -72,7 +74,7 @@ pub struct Settings {
     #[arg(long, value_name = "S")]
     seed: Option<u64>,
     /// Use the simulator, instead of starting real processes
-    #[arg(long)]
+    #[arg(long, conflicts_with = "SiteOptions")]
     simulated: bool,
     /// Share the questions among this many simulated fleets, with seeds from S up
     #[arg(long, value_name = "N", default_value = "1", requires = "simulated")]

@@ -80,7 +80,7 @@ fn flip(
 pub(super) fn apply(
     lab: &Lab,
     fleet: &Fleet,
-    plan: Vec<Changed>,
+    plan: impl IntoIterator<Item = Changed>,
     start: Instant,
 ) -> Result<Vec<Step>> {
     let mut steps: Vec<Step> = Vec::new();

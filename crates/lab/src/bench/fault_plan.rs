@@ -12,7 +12,7 @@ use tallyproof_registry::{Registry, RelayId};
 
 use crate::{Fault, Lab, Seed, damage::DamageOptions, judge::Roll, options::share};
 
-#[derive(clap::Args)]
+#[derive(Default, clap::Args)]
 #[command(next_help_heading = "Faults")]
 pub(super) struct FaultOptions {
     #[command(flatten)]
@@ -69,6 +69,11 @@ impl FaultOptions {
 }
 
 impl FaultPlan {
+    /// Expects every store to be heard, and no relay to be named.
+    pub fn none(lab: &Lab) -> Result<Self> {
+        FaultOptions::default().aim(lab, Duration::ZERO, Seed(0))
+    }
+
     pub fn inject_if_at_start(&self, lab: &Lab) -> Result<()> {
         if self.at.is_zero() { self.inject(lab) } else { Ok(()) }
     }

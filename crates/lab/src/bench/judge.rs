@@ -17,14 +17,14 @@ use tallyproof_sketch::{Answer, Evidence, NamedRelay, Status};
 
 use super::{
     fault_plan::FaultPlan,
-    groups::{self, GroupTally},
     load::{Asked, Due},
     truth::History,
 };
 use crate::{
     Lab,
     judge::{
-        Case, Damaged, Hearing, Record, RollCall, Truth, estimates::Sample, is_scope_switched_off,
+        Case, Damaged, GroupTally, Hearing, Record, RollCall, Truth, estimates::Sample,
+        is_scope_switched_off,
     },
     summary::{Fate, SCOPE_OFF},
 };
@@ -201,11 +201,15 @@ impl Judge<'_> {
         let claim = case.read_claim(&answer, record)?;
         (outcome.exactly_right, outcome.sample) =
             (claim.is_exactly_right(truth), claim.sample(truth));
-        // Exact groups are checked against the list of matches, which an unsaved answer may lack.
-        let groups =
-            due.group_by.filter(|_| claim.lists_all).map_or(Ok(GroupTally::default()), |by| {
-                groups::judge((&answer, &claim), (self.history, truth), by, in_flight)
-            });
+        // An unsaved answer does not say which group each host is in.
+        let groups = due.group_by.zip(evidence.as_ref()).map_or(
+            Ok(GroupTally::default()),
+            |(by, evidence)| {
+                case.judge_groups((&answer, evidence), |host| {
+                    self.history.values(host, by, in_flight)
+                })
+            },
+        );
         outcome.groups = groups.as_ref().copied().unwrap_or_default();
         case.check_claim(&claim).and(groups.map(drop))
     }

@@ -80,6 +80,17 @@ pub(super) struct Askers {
 }
 
 impl Load {
+    pub fn steady(rate: f64, span: Duration) -> Self {
+        let duration_s = span.as_secs_f64();
+        Self {
+            rate: Some(rate),
+            burst: None,
+            burst_every_s: duration_s,
+            duration_s,
+            questions: None,
+        }
+    }
+
     pub fn rate_per_minute(&self) -> f64 {
         self.rate.unwrap_or(if self.burst.is_some() { 0.0 } else { USUAL_RATE })
     }
@@ -149,12 +160,17 @@ impl Askers {
     }
 
     /// Returns after `span`, or after the last reply if that is later.
-    pub fn ask_all(&self, schedule: Vec<Due>, start: Instant, span: Duration) -> Vec<Asked> {
-        let (total, replies) = (schedule.len(), &AtomicUsize::new(0));
+    pub fn ask_all(
+        &self,
+        schedule: impl Iterator<Item = Due>,
+        start: Instant,
+        span: Duration,
+    ) -> Vec<Asked> {
+        let (total, replies) = (schedule.size_hint().1.unwrap_or(0), &AtomicUsize::new(0));
         let mut told_at = Duration::ZERO;
         thread::scope(|scope| {
             let (mut asked, mut waiting) = (Vec::new(), Vec::new());
-            for (number, due) in schedule.into_iter().enumerate() {
+            for (number, due) in schedule.enumerate() {
                 let at = due.at;
                 thread::sleep(at.saturating_sub(start.elapsed()));
                 waiting.push(scope.spawn(move || {
@@ -165,7 +181,7 @@ impl Askers {
                     Asked { due, wait: start.elapsed() - at, progress, reply }
                 }));
                 asked.extend(waiting.extract_if(.., |asker| asker.is_finished()).map(join));
-                if at > told_at + PROGRESS_EVERY {
+                if (told_at + PROGRESS_EVERY..span).contains(&at) {
                     eprintln!("  {} of {total} answered", replies.load(Ordering::Relaxed));
                     told_at = at;
                 }
@@ -198,6 +214,8 @@ impl Askers {
     ) -> Result<Reply> {
         let expression = probe.condition.to_string();
         if self.failover {
+            // Each `tallyproof ask` is a new process, which knows nothing of the last one's trouble.
+            client.prefer(querier);
             client.ask_with(&expression, options)
         } else {
             client.ask_with_at(querier, &expression, options, None)

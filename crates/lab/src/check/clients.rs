@@ -2,7 +2,7 @@
 
 use std::{
     collections::{HashMap, HashSet},
-    sync::{Mutex, MutexGuard, PoisonError},
+    sync::{Mutex, MutexGuard, OnceLock, PoisonError},
 };
 
 use anyhow::Result;
@@ -21,7 +21,9 @@ use crate::{
 pub struct Clients<'a> {
     lab: &'a Lab,
     recorder: &'a Recorder,
-    registry: Registry,
+    first_registry: Registry,
+    /// The queriers make new versions when they go round dead relays. Evidence that names one waits for this.
+    last_registry: OnceLock<Registry>,
     hosts: HashMap<String, &'a Profile>,
     /// Each querier's name, and our connections to it.
     lines: Vec<(String, Client)>,
@@ -47,7 +49,8 @@ impl<'a> Clients<'a> {
     pub fn connect(lab: &'a Lab, recorder: &'a Recorder, fleet: &'a Fleet) -> Result<Self> {
         let line = |querier: crate::manifest::Querier| Ok((querier.name, lab.client()?));
         Ok(Self {
-            registry: Registry::from_signed_json(&lab.client()?.get("/v1/fleet")?.success()?.body)?,
+            first_registry: fetch_registry(lab)?,
+            last_registry: OnceLock::new(),
             hosts: fleet.hosts.iter().map(|host| (host.name(), host)).collect(),
             lines: lab.manifest()?.queriers.into_iter().map(line).collect::<Result<_>>()?,
             ids: Mutex::default(),
@@ -55,6 +58,12 @@ impl<'a> Clients<'a> {
             lab,
             recorder,
         })
+    }
+
+    /// Call it after the last question, and before all evidence is read once more.
+    pub fn fetch_last_registry(&self) {
+        let fetch = || fetch_registry(self.lab).unwrap_or_else(|_| self.first_registry.clone());
+        self.last_registry.get_or_init(fetch);
     }
 
     pub fn queriers(&self) -> usize {
@@ -109,9 +118,14 @@ impl<'a> Clients<'a> {
         let body = (exchange.code == Some(200)).then(|| std::mem::take(&mut exchange.text));
         let digest = body.as_ref().map(|body| history::digest(body.as_bytes()));
         let is_new = |digest: &String| lock(&self.examined).insert(format!("{id} {digest}"));
-        let shows = body.filter(|_| evidence && digest.as_ref().is_some_and(is_new)).map(|body| {
-            evidence_check::examine(body.as_bytes(), &self.registry)
-                .map_err(|error| format!("{error:#}"))
+        let registry = self.last_registry.get().unwrap_or(&self.first_registry);
+        let must_wait = |body: &String| {
+            let is_newer = |it: Dated| it.registry_version > registry.version;
+            self.last_registry.get().is_none() && serde_json::from_str(body).is_ok_and(is_newer)
+        };
+        let body = body.filter(|it| evidence && !must_wait(it));
+        let shows = body.filter(|_| digest.as_ref().is_some_and(is_new)).map(|body| {
+            evidence_check::examine(body.as_bytes(), registry).map_err(|error| format!("{error:#}"))
         });
         self.recorder.record(Event::Read(Read {
             exchange,
@@ -136,6 +150,15 @@ impl<'a> Clients<'a> {
         };
         Exchange { querier, sent_ms, ended_ms, code, text }
     }
+}
+
+#[derive(serde::Deserialize)]
+struct Dated {
+    registry_version: u32,
+}
+
+fn fetch_registry(lab: &Lab) -> Result<Registry> {
+    Ok(Registry::from_signed_json(&lab.client()?.get("/v1/fleet")?.success()?.body)?)
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

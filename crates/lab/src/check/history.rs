@@ -135,6 +135,10 @@ pub enum FaultKind {
     Mute,
     /// The victims are heard by the other queriers, but do not hear them.
     Deafen,
+    /// The victims' links to every other node lose a fifth of their packets.
+    Lossy,
+    /// Those links are down for 2 s and up for 3 s, in turn.
+    Flap,
     EmptyDisk,
     OldDisk,
     FullDisk,
@@ -221,6 +225,7 @@ impl FaultKind {
     /// Whether the lab's `heal` command ends this fault.
     pub fn heals(self) -> bool {
         matches!(self, Self::Isolate | Self::Split | Self::Mute | Self::Deafen | Self::Hostile(_))
+            || matches!(self, Self::Lossy | Self::Flap)
     }
 }
 

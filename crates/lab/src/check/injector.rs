@@ -116,6 +116,7 @@ impl<'a> FaultInjector<'a> {
             if phase == 0 {
                 let nodes = match &planned.victims {
                     Victims::Queriers(positions) => order[positions.clone()].to_vec(),
+                    Victims::Site => victims::site_of(&self.manifest, &order[0]),
                     Victims::SomeRelays => victims::a_tenth(&self.manifest, &mut self.rng),
                     Victims::AllRelays => victims::all(&self.manifest),
                     Victims::HidingRelays => victims::hiding_a_fifth(&self.manifest, &mut self.rng),
@@ -149,6 +150,8 @@ impl<'a> FaultInjector<'a> {
             FaultKind::Split => cut(&nodes, &others).and_then(|()| cut(&others, &nodes))?,
             FaultKind::Mute => cut(&nodes, &others)?,
             FaultKind::Deafen => cut(&others, &nodes)?,
+            FaultKind::Lossy => self.lab.fault(Fault::lossy_site(nodes.clone()))?,
+            FaultKind::Flap => self.lab.fault(Fault::flapping_site(nodes.clone()))?,
             FaultKind::Hostile(mode) => {
                 self.lab.fault(Fault::Corrupt { mode, relays: nodes.clone() })?
             }

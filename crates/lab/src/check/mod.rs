@@ -100,7 +100,11 @@ impl Settings {
         let workload = Workload::new(&clients, &fleet, plan.seed);
         let mut injector = FaultInjector::new(&lab, &recorder, plan.seed)?;
         let faults = if self.attach { 0 } else { self.faults };
-        let episodes = schedule::draw(plan.seed, faults, plan.queriers, clock::library().is_some());
+        let mut episodes =
+            schedule::draw(plan.seed, faults, plan.queriers, clock::library().is_some());
+        if plan.querier_links.sites.is_some() {
+            episodes = schedule::with_site_faults(plan.seed, episodes);
+        }
         if !self.attach {
             injector.keep_old_disks()?;
         }

@@ -37,6 +37,8 @@ pub struct PlannedFault {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Victims {
     Queriers(Range<usize>),
+    /// The whole site of the first querier.
+    Site,
     /// A tenth of the relays.
     SomeRelays,
     AllRelays,
@@ -111,6 +113,31 @@ pub fn draw(seed: Seed, faults: usize, queriers: usize, clock_jumps: bool) -> Ve
         });
     }
     episodes
+}
+
+/// Adds a fault of a whole site after every third episode.
+pub fn with_site_faults(seed: Seed, episodes: Vec<Episode>) -> Vec<Episode> {
+    let (mut rng, mut deck, mut all) = (seed.rng("check sites", 0), vec![], vec![]);
+    for (number, episode) in episodes.into_iter().enumerate() {
+        let mut order = episode.order.clone();
+        all.push(episode);
+        if number % 3 == 2 {
+            order.shuffle(&mut rng);
+            let fault_kind = deal(&mut deck, &[Kill, Pause, Isolate, Split, Lossy, Flap], &mut rng);
+            let during_ms = 0..rng.random_range(2000..2 * LONG_MS);
+            all.push(Episode {
+                planned_faults: vec![PlannedFault {
+                    fault_kind,
+                    victims: Victims::Site,
+                    during_ms,
+                }],
+                order,
+                leader_first: rng.random_bool(0.6),
+                skips_recovery: rng.random_bool(0.3),
+            });
+        }
+    }
+    all
 }
 
 fn deal<T: Copy>(deck: &mut Vec<T>, cards: &[T], rng: &mut impl Rng) -> T {

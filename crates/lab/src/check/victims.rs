@@ -9,6 +9,12 @@ use rand::{
 
 use crate::Manifest;
 
+pub fn site_of(manifest: &Manifest, querier: &str) -> Vec<String> {
+    let queriers = manifest.queriers.iter();
+    let site = queriers.clone().find(|it| it.name == querier).map(|it| &it.site);
+    queriers.filter(|it| Some(&it.site) == site).map(|it| it.name.clone()).collect()
+}
+
 pub fn all(manifest: &Manifest) -> Vec<String> {
     manifest.relays.iter().map(|relay| relay.name.clone()).collect()
 }

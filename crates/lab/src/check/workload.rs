@@ -80,6 +80,7 @@ impl<'a> Workload<'a> {
                 answer["status"] == "verified" && answer["saved"] == true
             });
         }
+        self.clients.fetch_last_registry();
         let mut ids = self.clients.ids().clone();
         ids.sort_unstable();
         ids.dedup();

@@ -197,7 +197,7 @@ impl HostileAgent {
         // A store's agents share the LAN's key, so any of them can answer a poll for all.
         (self.mode == AgentMode::Flood && frame.kind == Kind::Poll).then_some(())?;
         for seat in frame.peek::<Poll>()?.wanted.iter() {
-            let receipt = Receipt { ciphertext: 0, tag: self.rng.random(), run: None };
+            let receipt = Receipt { ciphertext: 0.into(), tag: self.rng.random(), run: None };
             let message = ToCollector { sweep: id, seat, receipt };
             out.write(from, 1, |buffer| {
                 self.lan_key.write(buffer, Kind::ToCollector, frame.id, &message, &[]);
@@ -246,6 +246,7 @@ impl HostileAgent {
             FromAgent::Hello { .. }
             | FromAgent::Greeting(_)
             | FromAgent::Knock(_)
+            | FromAgent::Text { .. }
             | FromAgent::Want(_) => honest,
             FromAgent::Receipt { sweep, receipt, echo } => {
                 FromAgent::Receipt { sweep, receipt: self.receipt(sweep, path, receipt)?, echo }
@@ -281,7 +282,15 @@ impl HostileAgent {
         match (self.mode, self.claim(path)) {
             (_, Some(verdict)) => {
                 let verdicts = std::iter::repeat(verdict).collect();
-                let claimed = self.receipt_key().seal(digest, it.agent, sweep.queries(), verdicts);
+                // Its encrypted fingerprints serve as invented ones, for which it has no text.
+                let invented = &honest.ciphertext.fingerprints;
+                let claimed = self.receipt_key().seal_with(
+                    digest,
+                    it.agent,
+                    sweep.queries(),
+                    verdicts,
+                    invented,
+                );
                 Some(Receipt { run: honest.run, ..claimed })
             }
             (AgentMode::BadTag, _) => Some(Receipt { tag: !honest.tag, ..honest }),
@@ -297,7 +306,7 @@ impl HostileAgent {
         let (it, mut changed) = (&self.credentials, Aggregate::default());
         let (digest, (_, own)) =
             (self.sweep(sweep)?.digest, PartId::of(it.store_config.store, it.seat));
-        for (seat, ciphertext) in honest.iter() {
+        for (seat, mut ciphertext) in honest.iter() {
             let run = honest.run_of(seat);
             let receipt = if seat == own {
                 let tag = self.receipt_key().tag(&digest, it.agent, ciphertext);
@@ -306,8 +315,8 @@ impl HostileAgent {
             } else {
                 // Under a stream cipher, flipping this bit turns a match into a non-match, and the
                 // reverse.
-                let flip = u128::from(self.mode == AgentMode::GarbleSegment);
-                Receipt { ciphertext: ciphertext ^ flip, tag: 0, run }
+                ciphertext.verdicts ^= u128::from(self.mode == AgentMode::GarbleSegment);
+                Receipt { ciphertext, tag: 0, run }
             };
             changed.insert(seat, receipt);
         }
@@ -347,7 +356,7 @@ impl HostileAgent {
             messages.extend(self.witness(sweep, 0, 0, seal.into()));
             messages.push(FromAgent::Receipt {
                 sweep,
-                receipt: Receipt { ciphertext: 0, tag, run: None },
+                receipt: Receipt { ciphertext: 0.into(), tag, run: None },
                 echo: Stamp { sent_ms: self.rng.random(), is_counted: true },
             });
         }

@@ -143,10 +143,10 @@ impl CompromisedRelay {
     pub fn report(&self, sweep: &SignedSweep, order: &Order, witnesses: Vec<Witness>) -> Reply {
         let query = match &order.task.work {
             Work::Witnesses(all) => all.first().map_or(0, |(_, it)| it.queries.trailing_zeros()),
-            Work::Receipts { .. } => 0,
+            Work::Receipts { .. } | Work::Texts(_) => 0,
         } as u8;
         let report = self.sign(sweep, query, self.view.relay, witnesses);
-        let content = Content::Witnesses { query, report };
+        let content = Content::Witnesses { query: query.into(), report };
         Reply {
             more: Default::default(),
             route: self.route_to_here(&order.route),
@@ -167,7 +167,7 @@ impl CompromisedRelay {
     ) -> Report {
         let digest = sweep.query(query).map(|query| query.digest()).unwrap_or_default();
         let agent_key = |agent| self.view.agent_key(agent).or(Some(self.key.public()));
-        Report::sign(&self.key, &digest, relay, witnesses, agent_key)
+        Report::sign(&self.key, &digest.into(), relay, witnesses, agent_key)
             .expect("every agent has a key")
     }
 

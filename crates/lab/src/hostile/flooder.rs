@@ -91,11 +91,11 @@ impl Template {
         let replies: Vec<_> = match me.rng.random_range(0..16) {
             0 => {
                 let report = Report { relay: *order.route.last()?, ..self.report.clone() };
-                vec![reply(Content::Witnesses { query: 0, report })]
+                vec![reply(Content::Witnesses { query: 0.into(), report })]
             }
             1..8 => vec![invent_receipts(me, order.clone())?; 12],
             _ => {
-                let receipt = Receipt { ciphertext: 0, tag: me.rng.random(), run: None };
+                let receipt = Receipt { ciphertext: 0.into(), tag: me.rng.random(), run: None };
                 let single = |seat| Content::Receipts {
                     part,
                     receipts: Aggregate::single(seat, receipt),

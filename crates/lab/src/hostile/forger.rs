@@ -38,7 +38,11 @@ pub fn invent_receipts(me: &mut CompromisedRelay, order: Order) -> Option<Reply>
     for seat in (expected | absent).iter() {
         receipts.insert(
             seat,
-            Receipt { ciphertext: me.rng.random_range(0..4), tag: me.rng.random(), run: None },
+            Receipt {
+                ciphertext: me.rng.random_range(0..4_u128).into(),
+                tag: me.rng.random(),
+                run: None,
+            },
         );
     }
     let content =
@@ -113,7 +117,7 @@ impl Behaviour for Replayer {
                     self.witnesses.insert(0, (id, report.witnesses));
                     self.witnesses.truncate(2);
                 }
-                Content::Witnesses { .. } | Content::Rejected { .. } => {}
+                Content::Witnesses { .. } | Content::Rejected { .. } | Content::Text { .. } => {}
             }
         }
     }

@@ -33,7 +33,7 @@ impl Behaviour for Framer {
         let witnesses = me.invent(order);
         let report = me.sign(at.sweep, 0, victim, witnesses);
         let lie = |route: Route| {
-            let content = Content::Witnesses { query: 0, report: report.clone() };
+            let content = Content::Witnesses { query: 0.into(), report: report.clone() };
             Reply {
                 more: Default::default(),
                 route,
@@ -72,7 +72,7 @@ impl Behaviour for Framer {
             Content::Witnesses { report, .. } => {
                 Some(report.relay).filter(|&it| it != me.view.relay)
             }
-            Content::Receipts { .. } | Content::Rejected { .. } => None,
+            Content::Receipts { .. } | Content::Rejected { .. } | Content::Text { .. } => None,
         };
         let (id, real) = (at.sweep.id(), replies.iter().find(|it| signer(it).is_some()).cloned());
         replies.retain(|reply| signer(reply).is_none_or(|relay| !relay.0.is_multiple_of(STARVED)));
@@ -86,7 +86,7 @@ impl Behaviour for Framer {
             (0, Content::Witnesses { report, .. }, _) => {
                 report.witnesses.iter_mut().for_each(|witness| witness.seal.hash.0[0] ^= 1);
             }
-            (1, Content::Witnesses { query, .. }, _) => *query ^= 1,
+            (1, Content::Witnesses { query, .. }, _) => query.first ^= 1,
             (2, _, Some((_, stale))) => lie = stale,
             // Send no lie, so that the framer is still trusted and only the relays whose witnesses
             // it drops seem to fail.

@@ -185,6 +185,8 @@ impl Behaviour for Hider {
                         (*expected, *absent) = (*expected - hidden, *absent - hidden);
                     }
                 }
+                // Whoever is asked for a text may have a rare value.
+                Work::Texts(requests) => requests.clear(),
                 Work::Witnesses(requests) => {
                     let withheld = self.withheld(part, id);
                     requests.retain(|&(seat, _)| !withheld.contains(seat));

@@ -8,6 +8,8 @@ mod duplicator;
 mod flooder;
 mod forger;
 mod framer;
+#[cfg(test)]
+mod group_tests;
 mod hider;
 mod mode;
 mod resend_queue;

@@ -81,7 +81,7 @@ impl Behaviour for Staller {
     ) {
         let Stalled { parts, proven } = self.sweeps.entry(at.sweep.id()).or_default();
         replies.retain_mut(|reply| match &mut reply.content {
-            Content::Rejected { .. } => false,
+            Content::Rejected { .. } | Content::Text { .. } => false,
             Content::Witnesses { .. } => proven.insert(reply.route.clone()),
             Content::Receipts { receipts, .. } if receipts.seats().len() > 1 => {
                 spoil(receipts);

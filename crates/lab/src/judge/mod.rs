@@ -5,6 +5,7 @@
 
 mod claim;
 pub(crate) mod estimates;
+mod groups;
 mod hearing;
 #[cfg(test)]
 mod tests;
@@ -18,6 +19,7 @@ use tallyproof_sketch::{Answer, Evidence, HostCounts, Status};
 
 pub(crate) use self::{
     claim::Claim,
+    groups::GroupTally,
     hearing::{Damaged, Hearing, Roll, RollCall},
     truth::{Held, Match, Truth},
 };
@@ -169,7 +171,7 @@ fn check_agreement(shown: &Answer, proven: &Answer) -> Result<()> {
         )*};
     }
     agree_on!(id, status, count, estimate, interval, exact, complement, hosts, groups);
-    agree_on!(certain, in_scope, dormant);
+    agree_on!(certain, in_scope, dormant, groups_exact, unnamed_groups, groups_summary);
     agree_on!(unheard_count, unheard_stores, switched_off, failed_count, named_relays);
     Ok(())
 }

@@ -10,7 +10,7 @@ use serde_json::json;
 
 pub use self::{
     condition::Condition,
-    grouping::Grouping,
+    grouping::{Grouping, Spread},
     questions::{Catalogue, Mix, Probe},
 };
 use crate::{Seed, inventory::Entry};

@@ -6,7 +6,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeSet, BinaryHeap},
+    collections::{BTreeMap, BTreeSet, BinaryHeap},
     sync::{
         Arc, Mutex,
         mpsc::{self, Receiver, Sender},
@@ -28,6 +28,8 @@ const THREADS: usize = 4;
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 /// As for a shipped agent whose relays are failing it.
 const UNLINKED_TIMEOUT: Duration = Duration::from_secs(5);
+/// One that has lost every relay tries this many times more, at pauses that double from a second.
+const STRANDED_TRIES: u32 = 5;
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 /// The pause for an agent whose key is refused, and the longest pause for an unlinked agent.
 const LONGEST_PAUSE: Duration = Duration::from_secs(600);
@@ -45,6 +47,7 @@ pub struct Queriers {
 }
 
 pub(super) struct CheckIns {
+    registered: u32,
     key_spread: Duration,
     /// The gap between unlinked agents' check-ins, so that the fleet's rate is no higher than when
     /// it fetches keys.
@@ -54,6 +57,8 @@ pub(super) struct CheckIns {
     routines: Vec<Routine<Time>>,
     /// The check-ins that are scheduled or in flight, other than routine ones.
     waiting: BTreeSet<(usize, Reason)>,
+    /// By seat, how often each stranded agent has tried.
+    stranded: BTreeMap<usize, u32>,
     due: BinaryHeap<Reverse<(Time, usize, Reason)>>,
     requests: Sender<Request>,
     replies: Receiver<Reply>,
@@ -64,6 +69,7 @@ pub(super) struct CheckIns {
 enum Reason {
     Routine,
     Unlinked,
+    Stranded,
     Lacks(MissingKeys),
 }
 
@@ -93,7 +99,9 @@ impl CheckIns {
         let routines: Vec<_> = (0..agents).map(routine).collect();
         let first = |(seat, it): (usize, &Routine<Time>)| Reverse((it.due, seat, Reason::Routine));
         Ok(Self {
+            registered: queriers.registered,
             key_spread,
+            stranded: BTreeMap::new(),
             unlinked_gap: key_spread / agents.max(1) as u32,
             next_unlinked: Time::default(),
             due: routines.iter().enumerate().map(first).collect(),
@@ -115,7 +123,15 @@ impl CheckIns {
     }
 
     pub fn notice_unlinked(&mut self, now: Time, seat: usize, agent: &Agent) {
-        if is_unlinked(agent) && self.waiting.insert((seat, Reason::Unlinked)) {
+        if !agent.is_stranded() {
+            self.stranded.remove(&seat);
+        } else if !self.stranded.contains_key(&seat)
+            && self.waiting.insert((seat, Reason::Stranded))
+        {
+            self.stranded.insert(seat, 0);
+            self.due.push(Reverse((now + Duration::from_secs(1), seat, Reason::Stranded)));
+        }
+        if agent.lacks_relays(self.registered) && self.waiting.insert((seat, Reason::Unlinked)) {
             self.due.push(Reverse((now + UNLINKED_TIMEOUT, seat, Reason::Unlinked)));
         }
     }
@@ -137,7 +153,8 @@ impl CheckIns {
             self.due.pop();
             let has_reason = |(agent, _): &(&Agent, _)| match reason {
                 Reason::Routine => true,
-                Reason::Unlinked => is_unlinked(agent),
+                Reason::Unlinked => agent.lacks_relays(self.registered),
+                Reason::Stranded => agent.is_stranded(),
                 Reason::Lacks(_) => agent.lacks_keys().is_some(),
             };
             match running(seat).filter(has_reason) {
@@ -187,6 +204,13 @@ impl CheckIns {
                 self.finish_routine(now, seat, reply.as_ref().is_ok_and(|it| it.recorded))
             }
             Reason::Lacks(_) if reply.is_ok() => _ = self.waiting.remove(&(seat, reason)),
+            Reason::Stranded => match self.stranded.get_mut(&seat) {
+                Some(tries) if *tries + 1 < STRANDED_TRIES => {
+                    *tries += 1;
+                    self.due.push(Reverse((now + Duration::from_secs(1 << *tries), seat, reason)));
+                }
+                _ => _ = self.waiting.remove(&(seat, reason)),
+            },
             _ => self.due.push(Reverse((now + pause.min(LONGEST_PAUSE), seat, reason))),
         }
         let (reply, routine) = (reply.ok()?, &mut self.routines[seat]);
@@ -233,7 +257,8 @@ impl Worker {
         let client = client.map_err(|_| RETRY_AFTER)?.with_token(&Member::Agent(*agent).token());
         let client = client.signing(&SecretKey::from_seed(key_seed.0));
         client.prefer(querier);
-        let [unlinked, routine] = [Reason::Unlinked, Reason::Routine].map(|it| it == *reason);
+        let unlinked = matches!(reason, Reason::Unlinked | Reason::Stranded);
+        let routine = *reason == Reason::Routine;
         let state = format!("have={have}&unlinked={unlinked}&routine={routine}");
         match client
             .get(&format!("/v1/card?{state}&datagrams={}", tallyproof_protocol::wire::VERSION))
@@ -242,8 +267,4 @@ impl Worker {
             reply => reply.and_then(|it| it.success()?.json()).map_err(|_| RETRY_AFTER),
         }
     }
-}
-
-fn is_unlinked(agent: &Agent) -> bool {
-    !agent.is_linked() || agent.is_idle()
 }

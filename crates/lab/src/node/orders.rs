@@ -42,6 +42,8 @@ pub enum Job {
     Relay {
         config: PathBuf,
         is_crowded: bool,
+        /// Whether the machine has too few process IDs for each relay to keep more than one thread.
+        is_short_of_threads: bool,
     },
     /// An [`Enrolment`] for each agent follows, in order of ID.
     Agents {

@@ -2,16 +2,19 @@ use std::{
     net::SocketAddr,
     path::Path,
     sync::{Arc, Mutex, PoisonError},
-    time::Duration,
+    time::Instant,
 };
 
 use anyhow::Result;
-use tallyproof_ledger::{Config, NodeId, test_hooks::LinkFilter};
+use tallyproof_ledger::{
+    Config, NodeId,
+    test_hooks::{Arrival, LinkFilter},
+};
 use tallyproof_net::QuerierLink;
 use tallyproof_querier::config::QuerierConfig;
 
 use super::{Faults, Wiring};
-use crate::{QuerierLinks, link::Cuts};
+use crate::{QuerierLinks, link::Cuts, querier_links::Stream};
 
 pub(super) fn run(
     config: &Path,
@@ -63,9 +66,15 @@ impl LinkFilter for CutFilter {
         if from == self.own { cuts.reaches(to) } else { cuts.hears(from) }
     }
 
-    fn delay(&self, peer: NodeId) -> Duration {
-        let own = self.addresses.iter().position(|&it| it == self.own);
-        let ends = [own.unwrap_or(0), (peer as usize).saturating_sub(1)];
-        self.links.trip(ends, self.addresses.len(), &mut rand::rng())
+    fn stream(self: Arc<Self>, peer: NodeId) -> Option<Arrival> {
+        let own = self.addresses.iter().position(|&it| it == self.own)?;
+        let peer = (peer as usize).checked_sub(1)?;
+        let (address, path) =
+            (*self.addresses.get(peer)?, self.links.path([own, peer], self.addresses.len()));
+        let mut stream = Stream::new(Instant::now());
+        Some(Box::new(move |bytes| {
+            let loss = self.cuts.lock().unwrap_or_else(PoisonError::into_inner).extra_loss(address);
+            stream.send(bytes, path.losing_another(loss), Instant::now(), &mut rand::rng())
+        }))
     }
 }

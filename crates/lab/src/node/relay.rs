@@ -1,6 +1,7 @@
 use std::{cell::Cell, net::SocketAddr, path::Path};
 
 use anyhow::Result;
+use tallyproof_daemon::saver::Saver;
 use tallyproof_protocol::{Node, Outbox, Relay, Time};
 use tallyproof_registry::{PublicKey, SecretKey};
 use tallyproof_relay::{RelayConfig, RelayNode};
@@ -8,11 +9,12 @@ use tallyproof_relay::{RelayConfig, RelayNode};
 use super::{Wiring, scheduler_priority};
 use crate::hostile::{DEFAULT_FLOOD_MBIT_S, Hostile, Mode};
 
-pub(super) fn run(config: &Path, is_crowded: bool, wiring: Wiring) -> Result<()> {
+pub(super) fn run(config: &Path, saver: Saver, is_crowded: bool, wiring: Wiring) -> Result<()> {
     let config = RelayConfig::load(config)?;
     let ordered = &Cell::new(None);
     tallyproof_relay::run(
         config,
+        saver,
         |socket| {
             wiring.wrap(vec![socket], |faults| {
                 ordered.set(faults.hostile.map(|mode| (mode, faults.flood_mbit_s)))

@@ -223,7 +223,7 @@ mod tests {
 
     #[test]
     fn questions_outlive_a_leader_that_crashes_or_freezes_while_it_collects() {
-        for fault in [Fault::CrashLeader, Fault::FreezeLeader] {
+        for fault in [Fault::KillLeader, Fault::FreezeLeader] {
             let ask = |seconds| Act::ask(Pace::Every { ms: 200 }, seconds);
             let acts = vec![ask(0.5), ask(2.0).with(fault), ask(1.0).with(Fault::Thaw)];
             let scene = Scene::new("leader", Size::Small(300), Links::Uniform, acts);

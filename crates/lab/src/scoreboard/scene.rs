@@ -145,10 +145,22 @@ pub enum Fault {
     /// The modes are dealt out to the relays in turn.
     Corrupt(Relays, &'static [Mode]),
     EndCorruption,
-    /// Its successor leads before the next question comes.
+    /// The queriers move to three sites.
+    Sites {
+        round_trip_ms: u32,
+    },
+    /// The querier that sweeps reaches the fleet, and no other querier.
+    CutLeader,
+    /// Its site reaches nothing else.
+    CutSite,
+    EndCuts,
+    /// Its site loses this share of all packets.
+    LossySite(f64),
+    /// It loses this further share of the fleet's datagrams, and no other querier does.
+    SpoilLeadersLink(f64),
+    /// It is told to stop. The one that was last told so is back.
+    StopLeader,
     KillLeader,
-    /// Questions wait for the election.
-    CrashLeader,
     FreezeLeader,
     /// Ends the freeze of every querier. None leads again for that.
     Thaw,

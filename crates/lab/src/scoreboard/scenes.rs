@@ -71,12 +71,24 @@ pub fn all() -> Vec<Scene> {
         ]).cores(0.6),
 
         // The leader is lost while questions are open. They come in at another querier.
-        scene("leader/crashes", Small(12_000), Uneven, leader_lost(CrashLeader, 8.0)).fleets(2),
+        scene("leader/crashes", Small(12_000), Uneven, leader_lost(KillLeader, 8.0)).fleets(2),
         scene("leader/frozen", Small(12_000), Uneven, leader_lost(FreezeLeader, 8.0)).fleets(2),
         scene("leader/frozen-briefly", Small(12_000), Uneven, leader_lost(FreezeLeader, 1.0)).fleets(2),
         scene("leader/frozen-uniform", Small(12_000), Uniform, leader_lost(FreezeLeader, 8.0)).fleets(2),
         scene("leader/each-freezes", Small(12_000), Uneven, each_leader_freezes(wait(0.0))),
         scene("leader/each-freezes-in-an-outage", Small(12_000), Uneven, each_leader_freezes(wait(0.0).with(Crash))).on(Stores(0.1)).expects(Suspect),
+
+        // The same with three sites, 60 ms apart. Compare each with `sites/calm`.
+        scene("sites/one", Small(12_000), Uneven, in_sites(0, &[], Thaw)).fleets(2),
+        scene("sites/calm", Small(12_000), Uneven, in_sites(60, &[], Thaw)).fleets(2),
+        scene("sites/sweeper-frozen", Small(12_000), Uneven, in_sites(60, &[FreezeLeader], Thaw)).fleets(2),
+        scene("sites/sweeper-cut-from-peers", Small(12_000), Uneven, in_sites(60, &[CutLeader], EndCuts)).fleets(2),
+        scene("sites/sweeper-cut-from-fleet", Small(12_000), Uneven, in_sites(60, &[SpoilLeadersLink(1.0)], SpoilLeadersLink(0.0))).fleets(2),
+        scene("sites/sweeper-hears-little", Small(12_000), Uneven, in_sites(60, &[SpoilLeadersLink(0.7)], SpoilLeadersLink(0.0))).fleets(2),
+        scene("sites/sweeper-stops", Small(12_000), Uneven, in_sites(60, &[StopLeader], Thaw)).fleets(2),
+        scene("sites/site-flaps", Small(12_000), Uneven, in_sites(60, &[CutSite], EndCuts)).fleets(2),
+        scene("sites/site-lossy", Small(12_000), Uneven, in_sites(60, &[LossySite(0.2)], Thaw)).fleets(2),
+        scene("sites/overloaded", Small(8000), Uneven, vec![wait(5.0).with(Sites { round_trip_ms: 60 }), ask(AMinute(6000), 15.0)]).cores(2.0),
 
         // Late hosts. A small count has up to five matches.
         scene("late/first-1400-small", Small(1200), Uniform, vec![once().with(Late { ms: 1400 })]).about(Hosts(1), 3).fleets(12),
@@ -210,6 +222,16 @@ fn leader_lost(how: Fault, seconds: f64) -> Vec<Act> {
         Act::ask(Every { ms: 600 }, seconds).with(how).row("after"),
         Act::wait(0.0).with(Thaw),
     ]
+}
+
+/// Four times, whoever sweeps has these faults for 2 s, and then 3 s pass.
+fn in_sites(round_trip_ms: u32, faults: &[Fault], end: Fault) -> Vec<Act> {
+    let spell = [
+        Act { faults: faults.to_vec(), ..Act::ask(AMinute(300), 2.0) },
+        Act::ask(AMinute(300), 3.0).with(end),
+    ];
+    let first = [Act::wait(5.0).with(Sites { round_trip_ms }), Act::ask(AMinute(300), 3.0)];
+    first.into_iter().chain(spell.into_iter().cycle().take(8)).collect()
 }
 
 /// After `first`, whoever leads is frozen for 1.2 s in every 4.

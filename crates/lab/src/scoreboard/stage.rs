@@ -34,7 +34,7 @@ const STEP_MS: u64 = 20;
 /// How often hosts come and go.
 const CHURN_EVERY_MS: u64 = 100;
 
-/// It takes every question, and is the last that would lead.
+/// It takes every question, and never sweeps for the others.
 const ASKED_AT: QuerierId = QuerierId(4);
 
 /// A leader may be cautious in its first ten sweeps.
@@ -418,11 +418,25 @@ impl Stage<'_, '_> {
                 let relays = Vec::from_iter(self.damage.hostile_relays());
                 self.world.change(&relay_nodes(&relays), Change::EndCorruption);
             }
-            Fault::KillLeader => {
-                self.change_leader(Change::Kill);
-                self.service.skip_election(self.world);
+            Fault::Sites { round_trip_ms } => self.service.sites.spread(3, round_trip_ms / 2),
+            Fault::CutLeader => self.service.sites.cut_off = vec![self.sweeper()],
+            Fault::CutSite => {
+                let site = self.service.sites.site_with(self.sweeper());
+                self.world.isolate(&Vec::from_iter(site.iter().copied().map(NodeId::Querier)));
+                self.service.sites.cut_off = site;
             }
-            Fault::CrashLeader => self.change_leader(Change::Kill),
+            Fault::LossySite(share) => {
+                let site = self.service.sites.site_with(self.sweeper());
+                self.world.spoil_links(&site, share);
+                self.service.sites.lossy = (site, share);
+            }
+            Fault::SpoilLeadersLink(share) => self.world.spoil_links(&[self.sweeper()], share),
+            Fault::EndCuts => {
+                self.world.isolate(&[]);
+                self.service.sites.cut_off.clear();
+            }
+            Fault::StopLeader => self.service.sites.stopping = Some(self.sweeper()),
+            Fault::KillLeader => self.change_leader(Change::Kill),
             Fault::FreezeLeader => self.change_leader(Change::Pause),
             Fault::Thaw => {
                 let queriers = Vec::from_iter(cast.plan.queriers().map(NodeId::Querier));
@@ -434,9 +448,12 @@ impl Stage<'_, '_> {
         self.lines.iter().for_each(|(&store, &class)| self.roll.set_class(store, class));
     }
 
+    fn sweeper(&self) -> QuerierId {
+        self.world.ledger.leader.expect("some querier sweeps")
+    }
+
     fn change_leader(&mut self, change: Change) {
-        let leader = self.world.ledger.leader.expect("some querier runs");
-        self.world.change(&[NodeId::Querier(leader)], change);
+        self.world.change(&[NodeId::Querier(self.sweeper())], change);
     }
 
     fn stop_victims(&mut self, cause: Cause, change: Change) {

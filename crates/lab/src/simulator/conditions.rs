@@ -1,6 +1,6 @@
 //! Changes to the machines and lines of a running [`World`], and not to its nodes.
 
-use tallyproof_registry::{AgentId, StoreId};
+use tallyproof_registry::{AgentId, QuerierId, StoreId};
 
 use super::{NodeId, World, processors::Processors, world::each};
 use crate::{Class, uneven::Uplink};
@@ -50,6 +50,12 @@ impl World<'_> {
     /// A flood at the queriers' port for the path with no relay crowds out this share of its datagrams.
     pub fn flood_direct_path(&self, share: f64) {
         each(|shard| shard.network.direct_path_loss = share);
+    }
+
+    /// From now on these queriers, and no others, lose this further share of their datagrams each way.
+    pub fn spoil_links(&self, queriers: &[QuerierId], share: f64) {
+        let losses = || queriers.iter().map(|it| (it.index(), share)).collect();
+        each(|shard| shard.network.querier_loss = losses());
     }
 
     /// Gives a store a line of this class. The fleet's profile must have uplinks.

@@ -10,7 +10,8 @@ use tallyproof_sketch::{Answer, Evidence};
 use super::{Reply, World, link_meter::LinkMeter};
 use crate::{
     damage::Damage,
-    judge::{Case, Damaged, Hearing, Held, Record, Roll, RollCall, Truth},
+    judge::{Case, Damaged, GroupTally, Hearing, Held, Record, Roll, RollCall, Truth},
+    larkspur::Spread,
     summary::{Fate, Summary},
 };
 
@@ -20,6 +21,9 @@ const RELINK_MS: u64 = 30_000;
 pub struct Judge<'a> {
     pub damage: &'a Damage,
     pub damaged_at: Option<Time>,
+    /// What every question is grouped by, if anything.
+    pub spread: Option<Spread>,
+    pub groups: GroupTally,
     /// Whether to describe every answer on standard error, and not only the wrong ones.
     verbose: bool,
     roll: Roll,
@@ -44,7 +48,15 @@ struct Judged {
 impl<'a> Judge<'a> {
     pub fn new(world: &World<'_>, damage: &'a Damage, verbose: bool) -> Self {
         let roll = Roll::new(&world.plan.registry, world.plan.absences(), damage);
-        Self { damage, damaged_at: None, verbose, roll, judged: Vec::new() }
+        Self {
+            damage,
+            damaged_at: None,
+            spread: None,
+            groups: GroupTally::default(),
+            verbose,
+            roll,
+            judged: Vec::new(),
+        }
     }
 
     /// `reply` is `None` if the querier had no room for the question.
@@ -95,7 +107,7 @@ impl<'a> Judge<'a> {
 
     /// No fact changes, and no agent lies.
     fn check(
-        &self,
+        &mut self,
         world: &World<'_>,
         asked: &Asked,
         call: &RollCall<'_>,
@@ -116,7 +128,13 @@ impl<'a> Judge<'a> {
             is_stolen: &|_| false,
             may_be_convicted: &|relay| self.damage.hostile_relays().any(|it| it == relay),
         };
-        case.judge(call.answer, Record::Collected(evidence))
+        case.judge(call.answer, Record::Collected(evidence))?;
+        if let Some(spread) = self.spread {
+            let values = |host: AgentId| vec![spread.of(world.lots[host.index()])];
+            let groups = case.judge_groups((call.answer, evidence), values)?;
+            self.groups = [self.groups, groups].into_iter().sum();
+        }
+        Ok(())
     }
 }
 

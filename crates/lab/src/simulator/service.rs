@@ -1,36 +1,32 @@
-//! Stands in for a querier's service, which forwards questions to the leader by the shipped rules.
-//!
-//! Calls between queriers take no time and are never lost. An election takes [`ELECTION`], and no leader
-//! gives way of its own accord.
+//! Stands in for a querier's service, which forwards questions to the sweeper by the shipped rules.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 use tallyproof_protocol::{
-    Ticket, Time,
-    forwarding::{
-        Circumstances, Forwarding, Lead, Outcome, REPLY_TRAVEL, SILENCE_NOTICED, Step, Sweeper,
-        Times,
-    },
+    Claim, Ticket, Time,
+    forwarding::{Circumstances, Forwarding, Outcome, REPLY_TRAVEL, Step, Sweeper, Times},
 };
 use tallyproof_registry::QuerierId;
 use tallyproof_sketch::{Answer, AskOptions, Evidence};
 
-use super::{BUDGET, Reply, World, world::Liveness};
+use super::{
+    BUDGET, Reply, World,
+    sites::{SMALL_BYTES, Sites},
+    world::Liveness,
+};
 
-/// From the loss of a leader until the others follow its successor.
-const ELECTION: Duration = Duration::from_millis(800);
-/// From the loss of a leader until the others stop waiting for a successor.
-const SUCCESSOR_DUE: Duration = Duration::from_millis(1200);
 /// What a late reply may take of the time that is kept for saving.
 const LATE_REPLY: Duration = Duration::from_millis(750);
+/// With the evidence of a hundred witnesses.
+const ANSWER_BYTES: usize = 20_000;
 
 type Answered = (Answer, Evidence);
 
 /// `Q` is what the caller knows of a question. The service's own querier must keep running.
 pub struct Service<Q> {
     own: QuerierId,
-    /// The latest leader, and when its forerunner was lost.
-    lead: (Option<QuerierId>, Option<Time>),
+    pub sites: Sites,
+    questions: u128,
     open: Vec<Question<Q>>,
 }
 
@@ -39,140 +35,156 @@ struct Question<Q> {
     expression: String,
     options: AskOptions,
     forwarding: Forwarding<QuerierId, Answered, ()>,
-    attempts: usize,
-    calls: BTreeMap<Ticket, Call>,
+    claim: Claim,
+    /// By attempt. `None` once it has ended.
+    calls: Vec<Option<Call>>,
 }
 
 struct Call {
-    attempt: usize,
+    sweeper: Sweeper<QuerierId>,
     querier: QuerierId,
     began: Time,
-    heard_at: Time,
-    /// It waits here while its querier is out of reach.
-    reply: Option<Reply>,
+    stage: Stage,
+}
+
+/// A request or a reply waits beyond its time while its link is cut.
+enum Stage {
+    Leaving { arrives_at: Time, within: Duration },
+    Sweeping(Ticket),
+    Returning { arrives_at: Time, outcome: Box<Outcome<Answered, ()>> },
 }
 
 /// A question, when it had its reply, and the answer unless it was refused.
 pub type Served<Q> = (Q, Time, Option<Answered>);
 
 impl<Q> Service<Q> {
-    pub fn new(world: &World<'_>, own: QuerierId) -> Self {
-        Self { own, lead: (world.ledger.leader, None), open: Vec::new() }
+    /// Returns once the queriers have a sweeper.
+    pub fn new(world: &mut World<'_>, own: QuerierId) -> Self {
+        Self { own, sites: Sites::new(world, own), questions: 0, open: Vec::new() }
     }
 
     /// The question leaves at the next [`Self::advance`].
     pub fn ask(&mut self, now: Time, expression: String, options: AskOptions, callers: Q) {
         let collect_until = now + BUDGET + REPLY_TRAVEL;
         let times = Times { asked_at: now, collect_until, reply_by: collect_until + LATE_REPLY };
-        let (forwarding, calls) = (Forwarding::new(self.own, times), BTreeMap::new());
-        self.open.push(Question { callers, expression, options, forwarding, attempts: 0, calls });
-    }
-
-    /// Takes the election that has just begun to be over.
-    pub fn skip_election(&mut self, world: &World<'_>) {
-        self.lead = (world.ledger.leader, None);
+        let (forwarding, calls) = (Forwarding::new(self.own, times), Vec::new());
+        self.questions += 1;
+        let claim = Claim(self.questions.to_be_bytes());
+        self.open.push(Question { callers, expression, options, forwarding, claim, calls });
     }
 
     /// Each open question, with the attempts that are under way for it.
     pub fn open(&mut self) -> impl Iterator<Item = (&mut Q, Vec<(QuerierId, Ticket)>)> {
-        self.open.iter_mut().map(|it| {
-            (&mut it.callers, it.calls.iter().map(|(&ticket, it)| (it.querier, ticket)).collect())
+        let sweeping = |call: &Call| Some((call.querier, call.ticket()?));
+        self.open.iter_mut().map(move |it| {
+            (&mut it.callers, it.calls.iter().flatten().filter_map(sweeping).collect())
         })
     }
 
-    /// Takes all the world's replies. Call it often, since it acts on a lost leader only then.
+    /// Takes all the world's replies. Call it every 20 ms or so, since queriers hear each other only then.
     pub fn advance(&mut self, world: &mut World<'_>) -> Vec<Served<Q>> {
+        self.sites.advance(world);
         for reply in std::mem::take(&mut world.replies) {
-            if let Some(call) = self.open.iter_mut().find_map(|it| it.calls.get_mut(&reply.ticket))
-            {
-                call.reply = Some(reply);
+            let mut calls = self.open.iter_mut().flat_map(|it| &mut it.calls).flatten();
+            if let Some(call) = calls.find(|it| it.ticket() == Some(reply.ticket)) {
+                let arrives_at = reply.at + self.sites.trip(call.querier, self.own, ANSWER_BYTES);
+                let outcome = call.outcome(Some(reply), &self.sites).into();
+                call.stage = Stage::Returning { arrives_at, outcome };
             }
         }
-        let lead = self.follow_lead(world);
-        let liveness = Vec::from_iter(world.plan.queriers().map(|it| world.liveness(it)));
         let mut served = Vec::new();
         for mut question in std::mem::take(&mut self.open) {
-            let at = question.follow_calls(world.now(), &liveness);
-            match question.proceed(world, self.own, lead) {
-                Some(answered) => served.push((question.callers, at, answered.ok())),
+            match self.proceed(&mut question, world) {
+                Some((at, answered)) => served.push((question.callers, at, answered)),
                 None => self.open.push(question),
             }
         }
         served
     }
 
-    fn follow_lead(&mut self, world: &World<'_>) -> Lead<QuerierId> {
-        if self.lead.0 != world.ledger.leader {
-            self.lead = (world.ledger.leader, Some(world.now()));
-        }
-        let (leader, lost_at) = self.lead;
-        Lead {
-            leader: leader.filter(|_| lost_at.is_none_or(|at| at + ELECTION <= world.now())),
-            successor_due: lost_at.unwrap_or_default() + SUCCESSOR_DUE,
-        }
-    }
-}
-
-impl<Q> Question<Q> {
-    /// Returns when the last call ended, or `now` if none has.
-    fn follow_calls(&mut self, now: Time, liveness: &[Liveness]) -> Time {
-        let mut ended_at = now;
-        self.calls.retain(|_, call| {
-            let outcome = match liveness[call.querier.index()] {
-                Liveness::Dead => Some(Outcome::Failed),
-                Liveness::Silent => {
-                    if now - call.heard_at >= SILENCE_NOTICED {
-                        self.forwarding.fell_silent(now, call.attempt);
-                    }
-                    None
-                }
-                Liveness::InReach => {
-                    let heard_at = std::mem::replace(&mut call.heard_at, now);
-                    call.reply.take().map(|reply| {
-                        ended_at = if now - heard_at < SILENCE_NOTICED { reply.at } else { now };
-                        outcome(reply, call.began)
-                    })
-                }
-            };
-            outcome.map(|it| self.forwarding.ended(ended_at, call.attempt, it)).is_none()
-        });
-        ended_at
-    }
-
-    /// Returns the reply, once there is one.
+    /// Returns the reply and when it came, once there is one.
     fn proceed(
         &mut self,
+        question: &mut Question<Q>,
         world: &mut World<'_>,
-        own: QuerierId,
-        lead: Lead<QuerierId>,
-    ) -> Option<Result<Answered, ()>> {
+    ) -> Option<(Time, Option<Answered>)> {
         loop {
-            let now = world.now();
-            let (sweeper, within) = match self.forwarding.next(now, lead) {
-                Step::WaitUntil(_) => return None,
-                Step::Reply(reply) => return Some(reply.map_err(drop)),
-                // The world has saved any partial answer, so the next leader learns from it anyway.
-                Step::Ask { sweeper, within, partial: _ } => (sweeper, within),
+            let (now, ended_at) = (world.now(), self.follow_calls(question, world));
+            let (sweeper, within) =
+                match question.forwarding.next(now, self.sites.sweeper_for(self.own)) {
+                    Step::WaitUntil(_) => return None,
+                    Step::Reply(reply) => return Some((ended_at, reply.ok())),
+                    Step::Ask { sweeper, within } => (sweeper, within),
+                };
+            let querier = if let Sweeper::Reigning(it) = sweeper { it } else { self.own };
+            let stage = Stage::Leaving {
+                arrives_at: now + self.sites.trip(self.own, querier, SMALL_BYTES),
+                within,
             };
-            let querier = if let Sweeper::Leader(it) = sweeper { it } else { own };
-            let attempt = self.attempts;
-            self.attempts += 1;
-            match world.ask_within(querier, &self.expression, self.options.clone(), within) {
-                Some(ticket) => {
-                    let call = Call { attempt, querier, began: now, heard_at: now, reply: None };
-                    self.calls.insert(ticket, call);
+            question.calls.push(Some(Call { sweeper, querier, began: now, stage }));
+        }
+    }
+
+    /// Returns when the last call ended, or the present time if none has.
+    fn follow_calls(&self, question: &mut Question<Q>, world: &mut World<'_>) -> Time {
+        let (now, mut ended_at) = (world.now(), world.now());
+        for (attempt, open) in question.calls.iter_mut().enumerate() {
+            let Some(mut call) = open.take() else { continue };
+            let is_linked = self.sites.is_linked(world, self.own, call.querier);
+            let mut end = |at, outcome| {
+                ended_at = at;
+                question.forwarding.ended(at, attempt, outcome);
+                None
+            };
+            let stage = match call.stage {
+                _ if matches!(world.liveness(call.querier), Liveness::Dead) => {
+                    end(now, Outcome::Failed)
                 }
-                None => self.forwarding.ended(now, attempt, Outcome::Busy(())),
+                Stage::Leaving { arrives_at, within } if is_linked && arrives_at <= now => {
+                    let (options, terms) =
+                        (question.options.clone(), (within, Some(question.claim)));
+                    match call.is_deposed(&self.sites) {
+                        // It may yet hear that it has been handed the role.
+                        true => Some(Stage::Leaving { arrives_at, within }),
+                        false => {
+                            (world.ask_within(call.querier, &question.expression, options, terms))
+                                .map(Stage::Sweeping)
+                                .or_else(|| end(now, call.outcome(None, &self.sites)))
+                        }
+                    }
+                }
+                Stage::Returning { arrives_at, outcome } if arrives_at <= now => match is_linked {
+                    true => end(arrives_at, *outcome),
+                    false => Some(Stage::Returning { arrives_at: now, outcome }),
+                },
+                same => Some(same),
+            };
+            if let Some(stage) = stage {
+                call.stage = stage;
+                *open = Some(call);
             }
         }
+        ended_at
     }
 }
 
-fn outcome(
-    Reply { at, answered, was_interrupted, .. }: Reply,
-    began: Time,
-) -> Outcome<Answered, ()> {
-    let Some(answered) = answered else { return Outcome::Busy(()) };
-    let (status, took) = (answered.0.status, at - began);
-    Outcome::Answered(answered, Circumstances { status, is_current: true, took, was_interrupted })
+impl Call {
+    fn ticket(&self) -> Option<Ticket> {
+        if let Stage::Sweeping(ticket) = self.stage { Some(ticket) } else { None }
+    }
+
+    fn is_deposed(&self, sites: &Sites) -> bool {
+        self.sweeper != Sweeper::Alone && sites.sweeper_for(self.querier) != Some(self.querier)
+    }
+
+    fn outcome(&self, reply: Option<Reply>, sites: &Sites) -> Outcome<Answered, ()> {
+        let Some(Reply { at, answered: Some(answered), was_interrupted, .. }) = reply else {
+            return if self.is_deposed(sites) { Outcome::Failed } else { Outcome::Busy(()) };
+        };
+        let (status, took) = (answered.0.status, at - self.began);
+        Outcome::Answered(
+            answered,
+            Circumstances { status, is_current: true, took, was_interrupted },
+        )
+    }
 }

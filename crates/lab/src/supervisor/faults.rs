@@ -19,6 +19,7 @@ use crate::{
     Fault,
     hostile::Mode,
     inventory,
+    link::{Trouble, Troubled},
     manifest::State,
     meter::Role,
     node::{Faults, Order},
@@ -26,6 +27,7 @@ use crate::{
 
 /// Enough for queriers that were cut off to find each other and elect a leader.
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(20);
+const STOP_TIMEOUT: Duration = Duration::from_secs(60);
 /// For a proof that was on its way up to be saved, or for every querier to learn of a change.
 const PROOFS_SETTLE: Duration = Duration::from_millis(700);
 
@@ -38,6 +40,7 @@ impl Fleet {
                 chosen.iter().for_each(|process| process.signal(Signal::KILL));
                 chosen.iter_mut().for_each(|process| process.kill());
             }
+            Fault::Stop { nodes } => self.stop_gently(&nodes)?,
             Fault::Start { nodes } => {
                 let plan = self.plan.clone();
                 start_all(self.chosen(&nodes)?, &plan)?;
@@ -58,11 +61,15 @@ impl Fleet {
             }
             Fault::Isolate { nodes } => self.isolate(&self.find(&nodes)?)?,
             Fault::Cut { from, to } => {
-                let from = self.find_here(&[from])?[0];
+                let from = self.find_here(&[from])?;
                 let to: Vec<_> = self.find(&to)?.iter().map(|&node| self.address(node)).collect();
                 self.change(|node, _, faults| {
-                    faults.cuts.unreachable.extend(to.iter().filter(|_| node == from));
+                    faults.cuts.unreachable.extend(to.iter().filter(|_| from.contains(&node)));
                 })?;
+            }
+            Fault::Lossy { share, queriers } => self.trouble(&queriers, Trouble::Loss(share))?,
+            Fault::Flap { down_ms, up_ms, queriers } => {
+                self.trouble(&queriers, Trouble::flap(down_ms, up_ms))?
             }
             Fault::Offline { stores } => self.add_stores(&stores, |faults| &mut faults.offline)?,
             Fault::BreakLan { stores } => {
@@ -128,6 +135,35 @@ impl Fleet {
             Some(other) => other.retain(|address| !partition.contains(address)),
             None => {}
         })
+    }
+
+    fn trouble(&mut self, names: &[String], trouble: Trouble) -> Result<()> {
+        let inside = self.find(names)?;
+        ensure!(
+            inside.iter().all(|&node| node < self.plan.queriers),
+            "name only queriers or sites"
+        );
+        let queriers = Vec::from_iter(inside.iter().map(|&node| self.address(node)));
+        self.change(|node, role, faults| {
+            if role == Role::Querier {
+                let (queriers, is_inside) = (queriers.clone(), inside.contains(&node));
+                faults.cuts.troubled = Some(Troubled { queriers, is_inside, trouble }.into());
+            }
+        })
+    }
+
+    fn stop_gently(&mut self, names: &[String]) -> Result<()> {
+        let (chosen, deadline) = (self.chosen(names)?, Instant::now() + STOP_TIMEOUT);
+        chosen.iter().for_each(|process| process.signal(Signal::TERM));
+        for process in chosen {
+            process.resume();
+            while process.is_live() {
+                ensure!(Instant::now() < deadline, "{} does not stop: kill it", process.name);
+                thread::sleep(Duration::from_millis(5));
+                process.refresh();
+            }
+        }
+        Ok(())
     }
 
     /// Adds these stores to one of the lists that the agents' processes have.
@@ -242,21 +278,25 @@ impl Fleet {
 
     fn find_here(&self, names: &[String]) -> Result<Vec<usize>> {
         let nodes = self.find(names)?;
-        for (&node, name) in nodes.iter().zip(names) {
-            let (here, ip) =
-                (self.processes[node].state != State::Elsewhere, self.address(node).ip());
-            ensure!(here, "{name} runs on {ip}: give this fault there");
+        for &node in &nodes {
+            let (Process { name, state, .. }, ip) =
+                (&self.processes[node], self.address(node).ip());
+            ensure!(*state != State::Elsewhere, "{name} runs on {ip}: give this fault there");
         }
         Ok(nodes)
     }
 
     fn find(&self, names: &[String]) -> Result<Vec<usize>> {
         let nodes = &self.processes[..self.plan.queriers + self.plan.relays];
-        let find = |name: &String| {
-            (nodes.iter().position(|process| process.name == *name))
-                .with_context(|| format!("there is no querier or relay {name:?}: see lab.json"))
-        };
-        names.iter().map(find).collect()
+        let mut found = Vec::new();
+        for name in names {
+            let site = |node: usize| self.manifest.queriers.get(node)?.site.as_ref();
+            let is_named = |&node: &usize| nodes[node].name == *name || site(node) == Some(name);
+            let named = Vec::from_iter((0..nodes.len()).filter(is_named));
+            ensure!(!named.is_empty(), "there is no querier or relay {name:?}: see lab.json");
+            found.extend(named);
+        }
+        Ok(found)
     }
 
     fn address(&self, node: usize) -> SocketAddr {

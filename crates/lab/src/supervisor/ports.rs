@@ -2,7 +2,7 @@
 //! port of each, so that nobody takes the port of a node that is down for a while.
 
 use std::{
-    io,
+    fs, io,
     net::{IpAddr, TcpListener, UdpSocket},
     ops::Range,
     thread,
@@ -15,9 +15,6 @@ use rand::seq::SliceRandom;
 use crate::{Plan, plan::USUAL_FIRST_PORT};
 
 const BLOCK: usize = 128;
-/// Both ranges are below the kernel's ephemeral ports.
-const RANGES: [Range<usize>; 2] =
-    [USUAL_FIRST_PORT as usize..16_384, USUAL_FIRST_PORT as usize..32_768];
 
 /// The ports are ours until this is dropped.
 pub(super) struct Claim {
@@ -41,7 +38,7 @@ pub(super) fn claim(plan: &mut Plan) -> Result<Claim> {
             format!("this fleet needs ports {} to {} of {ip}", ports.start, ports.end - 1)
         });
     }
-    for range in RANGES {
+    for range in ranges() {
         let mut firsts: Vec<_> =
             (range.start..range.end.saturating_sub(count)).step_by(BLOCK).collect();
         // A stopped lab will want its ports back, so choose at random to make taking them unlikely.
@@ -54,6 +51,15 @@ pub(super) fn claim(plan: &mut Plan) -> Result<Claim> {
         }
     }
     anyhow::bail!("no {count} ports in a row are free: stop another lab, or use fewer relays")
+}
+
+/// In order of preference. Only the last can have the kernel's ephemeral ports, which the agents' sockets need.
+fn ranges() -> [Range<usize>; 4] {
+    let text = fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap_or_default();
+    let mut ends = text.split_whitespace().filter_map(|it| it.parse::<usize>().ok());
+    let (low, high) = ends.next().zip(ends.next()).unwrap_or((32_768, 60_999));
+    let first = usize::from(USUAL_FIRST_PORT);
+    [first..low.min(16_384), first..low, (high + 1).next_multiple_of(BLOCK)..1 << 16, first..32_768]
 }
 
 fn try_claim(ip: IpAddr, ports: Range<usize>) -> io::Result<Claim> {

@@ -145,11 +145,15 @@ fn first_registry(plan: &Plan, fleet_key: &SecretKey) -> Registry {
     registry
 }
 
+/// The relays take turns at this many zones.
+const ZONES: usize = 3;
+
 fn register(mut registry: Registry, plan: &Plan, entries: &[Entry]) -> Registry {
     registry.version += 1;
     for relay in 0..plan.relays {
         let key = plan.seed.key("relay", relay).public();
-        registry.add_relay(format!("r{relay:04}"), key, plan.relay_address(relay));
+        let id = registry.add_relay(format!("r{relay:04}"), key, plan.relay_address(relay));
+        registry.zones.insert(id, format!("zone{}", relay % ZONES + 1));
     }
     let key = |agent| plan.seed.key("agent", agent).public();
     let mut keys = (0..entries.len()).into_par_iter().map(key).collect::<Vec<_>>().into_iter();

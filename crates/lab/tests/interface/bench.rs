@@ -48,16 +48,19 @@ fn bench(rig: &Rig, flags: &str) -> (i32, Value) {
 fn a_census_or_groups_that_lack_hosts_fail_the_benchmark() {
     let rig = start();
     let flags = "--mix 1000 --questions 6 --rate 120 --census-every-s 1 --census-matches 0.5 \
-        --group-by region,encrypted";
+        --group-by region,encrypted,300";
     let (code, report) = bench(&rig, flags);
     assert_eq!((code, &report["censuses"][0]["right"]), (0, &json!(3)), "{report}");
-    assert!(report["groups"]["counted"] != 0 && report["groups"]["estimated"] != 0, "{report}");
+    assert!(
+        report["groups"]["counted"].as_u64() > Some(100) && report["groups"]["unnamed"] == 0,
+        "{report}"
+    );
 
     hide(&rig, 1000, 300);
     let (code, report) = bench(&rig, flags);
     assert_eq!((code, &report["censuses"][0]["right"]), (1, &json!(0)), "{report}");
     assert!(text(&report["census_outcomes"][0]["wrong"]).contains("lacks"), "{report}");
-    assert!(report["broken_promises"].to_string().contains("estimated groups"), "{report}");
+    assert!(list(&report["outcomes"]).iter().all(|it| it["wrong"].is_string()), "{report}");
 }
 
 #[test]
@@ -156,4 +159,21 @@ fn monitors_due_every_second_leave_room_for_every_question_and_are_deleted_after
     assert!(report["monitors"]["verified"].as_u64() > Some(0), "{}", report["monitors"]);
     let left: Value = rig.client().get("/v1/monitors").unwrap().json().unwrap();
     assert_eq!(left["monitors"], json!([]));
+}
+
+#[test]
+fn a_drill_strikes_heals_and_ends_with_a_row_for_each_kind() {
+    let rig = start();
+    let mut drill = Command::new(LAB);
+    drill.args(["drill", "--attach", "--faults", "1", "--rate", "120", "kill-leader", "--dir"]);
+    let pids = || Vec::from_iter((0..5).map(|it| rig.manifest()["queriers"][it]["pid"].clone()));
+    let (before, output) = (pids(), drill.arg(rig.dir.path()).output().unwrap());
+    let [table, log] = [output.stdout, output.stderr].map(|text| String::from_utf8(text).unwrap());
+    assert!(output.status.success(), "{log}{table}");
+    assert_eq!(pids().iter().filter(|pid| !before.contains(pid)).count(), 1);
+    for (row, kind) in table.lines().rev().zip(["kill-leader", "none"]) {
+        let cells = Vec::from_iter(row.split_whitespace());
+        assert_eq!(cells[..2], [kind, "1"], "{table}");
+        assert!(cells[2].parse::<usize>().unwrap() > cells[3].parse().unwrap(), "{table}");
+    }
 }

@@ -21,7 +21,7 @@ fn rig() -> Rig {
 }
 
 #[track_caller]
-fn run(rig: &Rig, words: &[&str]) -> String {
+pub fn run(rig: &Rig, words: &[&str]) -> String {
     let output = rig.tallyproof(words);
     assert!(output.status.success(), "{words:?}: {output:?}");
     String::from_utf8(output.stdout).unwrap()
@@ -91,8 +91,8 @@ fn groups_are_charted_and_a_key_or_a_bad_expression_never_gives_another_kind_of_
     let words = |row: &str| row.replace('█', "").split_whitespace().collect::<Vec<_>>().join(" ");
     assert!(rows.into_iter().map(words).eq(["false 200", "(failed) 100", "true 20"]), "{chart}");
     let chart = run(&rig, &["ask", "true", "--by", "low"]);
-    let says = |size| chart.contains(&format!("Estimated from a random {size}"));
-    assert!(FULL_SAMPLE.into_iter().any(says), "{chart}");
+    let rows = chart.lines().skip_while(|line| *line != "By low").skip(1).take(3);
+    assert!(rows.map(words).eq(["true 700", "false 200", "(failed) 100"]), "{chart}");
 
     let client = rig.client();
     for (group_by, reason) in [("n +".into(), "in `group_by`"), ("n".repeat(768), "together")] {

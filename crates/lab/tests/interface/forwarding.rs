@@ -1,4 +1,4 @@
-//! The ledger's leader sweeps for all the queriers, and questions are still answered when it
+//! One querier sweeps for all, and questions are still answered when it
 //! cannot.
 
 use std::thread;
@@ -8,17 +8,17 @@ use serde_json::{Value, json};
 
 use crate::rig::{Rig, eventually, host, list, lock_ports, text};
 
-/// The leader's name, and the other queriers' positions.
-pub fn leader(rig: &Rig) -> (String, Vec<usize>) {
-    let mut leader = Value::Null;
-    eventually("all queriers follow one leader", || {
+/// The sweeper's name, and the other queriers' positions.
+pub fn sweeper(rig: &Rig) -> (String, Vec<usize>) {
+    let mut sweeper = Value::Null;
+    eventually("all queriers follow one sweeper", || {
         let status = |querier| rig.client().get_at(querier, "/v1/status").unwrap().json().unwrap();
         let all: Vec<Value> = (0..5).map(status).collect();
-        leader = all[0]["leader"].clone();
-        leader.is_string() && all.iter().all(|it| it["leader"] == leader && it["ready"] == true)
+        sweeper = all[0]["sweeper"].clone();
+        sweeper.is_string() && all.iter().all(|it| it["sweeper"] == sweeper && it["ready"] == true)
     });
-    let others = (0..5).filter(|querier| leader != format!("q{}", querier + 1)).collect();
-    (text(&leader).into(), others)
+    let others = (0..5).filter(|querier| sweeper != format!("q{}", querier + 1)).collect();
+    (text(&sweeper).into(), others)
 }
 
 fn metric(rig: &Rig, querier: usize, name: &str) -> u64 {
@@ -27,10 +27,8 @@ fn metric(rig: &Rig, querier: usize, name: &str) -> u64 {
     value.unwrap().parse().unwrap()
 }
 
-/// A leader that is slow, as one that is starved of time is, has another querier sweep on trial.
-fn trials(rig: &Rig, querier: usize) -> u64 {
-    let log = rig.dir.path().join(format!("logs/q{}.log", querier + 1));
-    std::fs::read_to_string(log).unwrap().matches("sweeping on trial").count() as u64
+fn epoch(rig: &Rig, querier: usize) -> u64 {
+    metric(rig, querier, "sweeper_epoch")
 }
 
 /// Asks each of these queriers at the same moment, once, with no other to fall back on.
@@ -52,62 +50,62 @@ fn each_answers(rig: &Rig, queriers: &[usize]) {
 }
 
 #[test]
-fn the_other_queriers_leave_the_sweeping_to_the_leader() {
+fn the_other_queriers_leave_the_sweeping_to_the_sweeper() {
     let rig = Rig::with_inventory(&[]);
-    // An election would rightly move the sweeping, so only a period without one counts.
-    eventually("a term outlasts four questions", || {
-        let term = metric(&rig, 0, "ledger_term");
-        let (_, others) = leader(&rig);
+    // A stall would rightly move the sweeping, so only a period without one counts.
+    eventually("an epoch outlasts four questions", || {
+        let term = epoch(&rig, 0);
+        let (_, others) = sweeper(&rig);
         let sweeps = || others.iter().map(|&it| metric(&rig, it, "sweeps_started")).sum::<u64>();
         let before = sweeps();
         each_answers(&rig, &others);
-        let (after, is_same_term) = (sweeps(), metric(&rig, 0, "ledger_term") == term);
-        let (rise, trials) = (after - before, others.iter().map(|&it| trials(&rig, it)).sum());
-        assert!(rise <= trials || !is_same_term, "the others swept {rise} times");
+        let (after, is_same_term) = (sweeps(), epoch(&rig, 0) == term);
+        let rise = after - before;
+        assert!(rise == 0 || !is_same_term, "the others swept {rise} times");
         is_same_term && rise == 0
     });
 }
 
 #[test]
-fn the_others_answer_when_the_leader_is_killed() {
+fn the_others_answer_when_the_sweeper_is_killed() {
     let rig = Rig::with_inventory(&[]);
-    let (leader, others) = leader(&rig);
-    rig.fault(&["kill", &leader]);
+    let (sweeper, others) = sweeper(&rig);
+    rig.fault(&["kill", &sweeper]);
     each_answers(&rig, &others);
 }
 
 #[test]
-fn the_others_answer_when_the_leader_is_paused() {
+fn the_others_answer_when_the_sweeper_is_paused() {
     let rig = Rig::with_inventory(&[]);
-    let (leader, others) = leader(&rig);
-    rig.fault(&["pause", &leader]);
+    let (sweeper, others) = sweeper(&rig);
+    rig.fault(&["pause", &sweeper]);
     each_answers(&rig, &others);
-    rig.fault(&["resume", &leader]);
+    rig.fault(&["resume", &sweeper]);
     each_answers(&rig, &others);
 }
 
 #[test]
-fn the_others_answer_when_the_leader_still_leads_but_cannot_reach_the_relays() {
+fn the_others_answer_when_the_sweeper_cannot_reach_the_relays() {
     let rig = Rig::with_inventory(&[]);
-    let (manifest, (leader, others)) = (rig.manifest(), leader(&rig));
+    let (manifest, (sweeper, others)) = (rig.manifest(), sweeper(&rig));
     let relays = list(&manifest["relays"]).iter().map(|relay| text(&relay["name"]));
-    rig.fault(&["cut", &leader].into_iter().chain(relays).collect::<Vec<_>>());
+    rig.fault(&["cut", &sweeper].into_iter().chain(relays).collect::<Vec<_>>());
     for _ in 0..3 {
         each_answers(&rig, &others);
     }
 }
 
-/// The leader goes on serving that querier's call, and never hears of its successor. An election
+/// The sweeper goes on serving that querier's call, and never hears of its successor. An election
 /// that is slow leaves no time to ask again, so it is enough that one of a few is not.
 #[test]
-fn a_question_leaves_a_deposed_leader_that_reaches_only_the_querier_that_asked() {
+fn a_question_leaves_a_deposed_sweeper_that_reaches_only_the_querier_that_asked() {
     let rig = Rig::with_inventory(&[]);
     let is_saved = |_| {
         rig.fault(&["heal"]);
         eventually("the fleet answers", || rig.ask("true").1["saved"] == true);
-        let (leader, others) = leader(&rig);
+        let (sweeper, others) = sweeper(&rig);
         let lost = Vec::from_iter(others[1..].iter().map(|it| format!("q{}", it + 1)));
-        cut(&rig, &leader, &lost);
+        cut(&rig, &sweeper, &lost);
         let reply = rig.client().ask_at(others[0], "n < 7", None).unwrap();
         reply.json().is_ok_and(|it: Value| it["status"] == "verified" && it["saved"] == true)
     };
@@ -118,12 +116,12 @@ fn relays(rig: &Rig) -> Vec<String> {
     list(&rig.manifest()["relays"]).iter().map(|relay| text(&relay["name"]).into()).collect()
 }
 
-/// Calls `ask`, and returns once the leader has begun a new sweep.
+/// Calls `ask`, and returns once the sweeper has begun a new sweep.
 fn ask_until_it_sweeps(rig: &Rig, others: &[usize], ask: impl FnOnce()) {
-    let leader = (0..5).find(|it| !others.contains(it)).unwrap();
-    let before = metric(rig, leader, "sweeps_started");
+    let sweeper = (0..5).find(|it| !others.contains(it)).unwrap();
+    let before = metric(rig, sweeper, "sweeps_started");
     ask();
-    eventually("the leader sweeps", || metric(rig, leader, "sweeps_started") > before);
+    eventually("the sweeper sweeps", || metric(rig, sweeper, "sweeps_started") > before);
 }
 
 fn cut(rig: &Rig, from: &str, to: &[String]) {
@@ -131,48 +129,48 @@ fn cut(rig: &Rig, from: &str, to: &[String]) {
 }
 
 #[test]
-fn every_querier_answers_when_the_leader_reaches_only_one_top_relay() {
+fn every_querier_answers_when_the_sweeper_reaches_only_one_top_relay() {
     // Eight relays make one layer, in which each serves only some of the stores.
     let rig = Rig::with_inventory(&["--relays", "8"]);
-    cut(&rig, &leader(&rig).0, &relays(&rig)[1..]);
+    cut(&rig, &sweeper(&rig).0, &relays(&rig)[1..]);
     for _ in 0..3 {
         each_answers(&rig, &[0, 1, 2, 3, 4]);
     }
 }
 
-fn leave_the_leader_one_top_relay_that_is_cut_from_a_store(rig: &Rig) {
-    let (manifest, (leader, _)) = (rig.manifest(), leader(rig));
+fn leave_the_sweeper_one_top_relay_that_is_cut_from_a_store(rig: &Rig) {
+    let (manifest, (sweeper, _)) = (rig.manifest(), sweeper(rig));
     let tops = list(&manifest["relays"]).iter().filter(|it| list(&it["parents"]).is_empty());
     let tops = Vec::from_iter(tops.map(|it| text(&it["name"]).to_owned()));
     let below = list(&manifest["stores"][0]["relays"]).iter().map(|it| text(it).to_owned());
     cut(rig, &tops[0], &Vec::from_iter(below));
-    cut(rig, &leader, &tops[1..]);
+    cut(rig, &sweeper, &tops[1..]);
 }
 
-/// Pings show a route to every store, so only another querier's sweep can show that it hears more.
+/// Pings show a route to every store.
 #[test]
-fn a_leader_gives_way_when_the_only_top_relay_that_it_reaches_is_cut_from_a_store() {
+fn a_sweeper_gives_way_when_the_only_top_relay_that_it_reaches_is_cut_from_a_store() {
     let rig = Rig::with_inventory(&["--relays", "12", "--loss", "0"]);
     // The lead often moves once as the fleet starts.
     (0..4).for_each(|_| _ = rig.verified("true"));
-    leave_the_leader_one_top_relay_that_is_cut_from_a_store(&rig);
+    leave_the_sweeper_one_top_relay_that_is_cut_from_a_store(&rig);
     eventually("every host is counted", || rig.ask("true").1["count"] == 200);
 }
 
-/// The hosts that are down outweigh the store, so no trial lacks under half as many.
+/// The hosts that are down outweigh the store.
 #[test]
-fn a_leader_gives_way_for_one_store_although_more_hosts_than_it_has_are_down() {
+fn a_sweeper_gives_way_for_one_store_although_more_hosts_than_it_has_are_down() {
     let rig = Rig::with_inventory(&["--relays", "12", "--loss", "0"]);
     rig.fault(&["offline", "s1", "s2"]);
     (0..4).for_each(|_| _ = rig.ask("true"));
-    leave_the_leader_one_top_relay_that_is_cut_from_a_store(&rig);
+    leave_the_sweeper_one_top_relay_that_is_cut_from_a_store(&rig);
     eventually("the store is counted", || rig.ask("n % 10 == 0").1["count"] == 20);
 }
 
 /// The store is well within the tolerance. A slow election leaves no time to ask again, so it is
 /// enough that one of a few is not.
 #[test]
-fn a_leader_that_loses_one_small_store_gives_way_in_time_to_ask_again() {
+fn a_sweeper_that_loses_one_small_store_gives_way_in_time_to_ask_again() {
     let dir = tempfile::tempdir().unwrap();
     let path = dir.path().join("hosts.jsonl");
     let hosts = (0..300).filter(|&n| n % 10 != 0 || n < 20).map(|n| host(n, json!({ "n": n })));
@@ -185,7 +183,7 @@ fn a_leader_that_loses_one_small_store_gives_way_in_time_to_ask_again() {
         rig.fault(&["heal"]);
         eventually("every host is counted", || rig.ask("true").1["count"] == 272);
         (0..6).for_each(|_| _ = rig.ask("true"));
-        leave_the_leader_one_top_relay_that_is_cut_from_a_store(&rig);
+        leave_the_sweeper_one_top_relay_that_is_cut_from_a_store(&rig);
         // Once pings have shown the cut, the store is sought for longest.
         thread::sleep(Duration::from_secs(1));
         rig.ask("n % 10 == 0").1["count"] == 2
@@ -193,9 +191,8 @@ fn a_leader_that_loses_one_small_store_gives_way_in_time_to_ask_again() {
     assert!((0..4).any(is_counted));
 }
 
-/// A store that is really dark makes for trials that find nothing, and so for a pause.
 #[test]
-fn a_leader_whose_links_fail_just_after_a_trial_saves_no_suspect_answer() {
+fn a_sweeper_whose_links_fail_just_after_an_outage_saves_no_suspect_answer() {
     let rig = Rig::with_inventory(&["--relays", "12", "--loss", "0"]);
     (0..4).for_each(|_| _ = rig.verified("true"));
     rig.fault(&["offline", "s1", "s2"]);
@@ -206,7 +203,7 @@ fn a_leader_whose_links_fail_just_after_a_trial_saves_no_suspect_answer() {
     rig.fault(&["heal"]);
     eventually("every host is counted", || rig.ask("true").1["count"] == 200);
     (0..4).for_each(|_| _ = rig.verified("true"));
-    leave_the_leader_one_top_relay_that_is_cut_from_a_store(&rig);
+    leave_the_sweeper_one_top_relay_that_is_cut_from_a_store(&rig);
     eventually("every host is counted", || {
         let answer = rig.ask("true").1;
         assert_ne!(answer["status"], "suspect", "{answer}");
@@ -230,38 +227,103 @@ fn every_answer_about_a_fleet_that_falls_silent_is_suspect_and_saved() {
 }
 
 #[test]
-fn every_querier_answers_when_the_leader_loses_the_relays_while_it_collects() {
+fn every_querier_answers_when_the_sweeper_loses_the_relays_while_it_collects() {
     let rig = Rig::with_inventory(&[]);
-    let (relays, (leader, others)) = (relays(&rig), leader(&rig));
+    let (relays, (sweeper, others)) = (relays(&rig), sweeper(&rig));
     // Each asks again at once, so some questions are half collected whenever the cut comes.
     let keep_asking = |querier| (0..4).for_each(|_| each_answers(&rig, &[querier]));
     thread::scope(|scope| {
         let ask = || (0..5).for_each(|querier| _ = scope.spawn(move || keep_asking(querier)));
         ask_until_it_sweeps(&rig, &others, ask);
-        cut(&rig, &leader, &relays);
+        cut(&rig, &sweeper, &relays);
     });
 }
 
 #[test]
-fn only_the_next_leader_sweeps_for_the_open_questions_of_a_killed_leader() {
+fn a_sweeper_that_was_cut_off_from_everything_saves_no_suspect_answer_when_it_is_back() {
+    let rig = Rig::with_inventory(&[]);
+    (0..6).for_each(|_| _ = rig.verified("true"));
+    let (sweeper, others) = sweeper(&rig);
+    let own = (0..5).find(|it| !others.contains(it)).unwrap();
+    rig.fault(&["isolate", &sweeper]);
+    let answer: Value = thread::scope(|scope| {
+        let reply = scope.spawn(|| rig.client().ask_at(own, "true", None));
+        thread::sleep(Duration::from_millis(3100));
+        rig.fault(&["heal"]);
+        reply.join().unwrap().unwrap().json().unwrap()
+    });
+    assert!(answer["status"] != "suspect" || answer["saved"] != true, "{answer}");
+}
+
+/// How many answers this querier has given from another's sweep.
+fn resumed(rig: &Rig, querier: usize) -> usize {
+    let log = rig.dir.path().join(format!("logs/q{}.log", querier + 1));
+    std::fs::read_to_string(log).unwrap().matches("resuming a sweep").count()
+}
+
+/// On a starved machine the answer may come before the fault, so it is enough that one of a few does not.
+#[test]
+fn a_successor_resumes_a_scoped_question_and_a_repeated_request_joins_it() {
     let rig = Rig::with_inventory(&["--delay-ms", "75"]);
-    let (leader, others) = leader(&rig);
-    let earlier_trials = Vec::from_iter(others.iter().map(|&it| trials(&rig, it)));
+    let (client, question) = (rig.client(), "store != 's0' && n < 7");
+    let is_resumed = |round: usize| {
+        rig.verified("true");
+        let ((sweeper, others), key) = (sweeper(&rig), format!("key-{round}"));
+        let all_resumed = || others.iter().map(|&it| resumed(&rig, it)).sum::<usize>();
+        let (own, before) = ((0..5).find(|it| !others.contains(it)).unwrap(), all_resumed());
+        thread::scope(|scope| {
+            let first = || client.ask_at(own, question, Some(&key)).is_ok();
+            ask_until_it_sweeps(&rig, &others, || _ = scope.spawn(first));
+            rig.fault(&["pause", &sweeper]);
+            let reply = client.ask_at(others[0], question, Some(&key));
+            rig.fault(&["resume", &sweeper]);
+            let answer: Value = reply.unwrap().json().unwrap();
+            answer["count"] == 6 && answer["saved"] == true && all_resumed() > before
+        })
+    };
+    assert!((0..4).any(is_resumed));
+}
+
+/// `fault` is given the sweeper and the other queriers.
+fn lose_the_sweeper_in_mid_sweep(fault: impl FnOnce(&Rig, &str, &[String])) {
+    let rig = Rig::with_inventory(&["--delay-ms", "75"]);
+    let (sweeper, others) = sweeper(&rig);
     let sweeps = || others.iter().map(|&it| metric(&rig, it, "sweeps_started"));
-    let (term, before) = (metric(&rig, others[0], "ledger_term"), Vec::from_iter(sweeps()));
+    let (first_epoch, before) = (epoch(&rig, others[0]), Vec::from_iter(sweeps()));
     thread::scope(|scope| {
         ask_until_it_sweeps(&rig, &others, || _ = scope.spawn(|| each_answers(&rig, &others)));
-        rig.fault(&["kill", &leader]);
+        fault(&rig, &sweeper, &Vec::from_iter(others.iter().map(|it| format!("q{}", it + 1))));
     });
-    let rises = sweeps().zip(before).map(|(after, before)| after - before);
-    let on_trial = others.iter().zip(earlier_trials).map(|(&it, before)| trials(&rig, it) - before);
-    let sweepers = rises.zip(on_trial).filter(|(rise, on_trial)| rise > on_trial).count() as u64;
-    let elections = metric(&rig, others[0], "ledger_term") - term;
-    assert!(sweepers <= elections, "{sweepers} swept, after {elections} elections");
+    let has_swept = |((after, before), &querier): ((u64, u64), &usize)| {
+        after > before || resumed(&rig, querier) > 0
+    };
+    let sweepers = sweeps().zip(before).zip(&others).filter(|&it| has_swept(it)).count() as u64;
+    let takeovers = epoch(&rig, others[0]) - first_epoch;
+    assert!(sweepers <= takeovers, "{sweepers} swept, after {takeovers} takeovers");
 }
 
 #[test]
-fn the_other_queriers_copy_the_leaders_pace() {
+fn only_its_successor_sweeps_for_the_open_questions_of_a_killed_sweeper() {
+    lose_the_sweeper_in_mid_sweep(|rig, sweeper, _| rig.fault(&["kill", sweeper]));
+}
+
+#[test]
+fn so_it_is_for_one_that_is_told_to_stop() {
+    lose_the_sweeper_in_mid_sweep(|rig, sweeper, _| rig.fault(&["stop", sweeper]));
+}
+
+#[test]
+fn so_it_is_for_a_frozen_one() {
+    lose_the_sweeper_in_mid_sweep(|rig, sweeper, _| rig.fault(&["pause", sweeper]));
+}
+
+#[test]
+fn so_it_is_for_one_that_is_cut_from_its_peers() {
+    lose_the_sweeper_in_mid_sweep(cut);
+}
+
+#[test]
+fn the_other_queriers_copy_the_sweepers_pace() {
     let rig = Rig::with_inventory(&[]);
     eventually("all have the pace that a sweep has led to", || {
         let paces = || Vec::from_iter((0..5).map(|it| metric(&rig, it, "pace_hosts_per_second")));

@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::{Value, json};
 
-use crate::forwarding::leader;
+use crate::forwarding::sweeper;
 use crate::rig::{Rig, eventually, host, text};
 
 /// Later than any answer, and well within what a record takes.
@@ -40,12 +40,18 @@ pub fn closed(rig: &Rig, answer: &Value, queriers: &[usize]) -> Value {
 fn verify(rig: &Rig, answer: &Value, change: impl FnOnce(&mut Value)) -> bool {
     let files = ["--fleet", "fleet.json", "--late", "late.json"];
     let download = ["answer", "evidence", text(&answer["id"]), "-o", "evidence.json"];
+    let download = [&download[..], &["--extract", "extract.json"]].concat();
     assert!(rig.tallyproof(&[&download[..], &files].concat()).status.success());
     let file = rig.dir.path().join("late.json");
     let mut record: Value = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
     change(&mut record);
     fs::write(&file, format!("{record:#}")).unwrap();
-    rig.tallyproof(&[&["verify", "evidence.json"][..], &files].concat()).status.success()
+    let [by_whole, by_extract] = ["fleet.json", "extract.json"].map(|registry| {
+        let words = ["verify", "evidence.json", "--fleet", registry, "--late", "late.json"];
+        rig.tallyproof(&words)
+    });
+    assert_eq!(by_whole, by_extract);
+    by_whole.status.success()
 }
 
 #[test]
@@ -95,7 +101,7 @@ fn a_record_outlives_its_sweeper_and_so_does_the_memory_of_a_late_match() {
     // A host that never comes keeps this record open until its sweeper is killed.
     let file = rig.dir.path().join("slow.jsonl");
     rig.fault(&["slow", "60000", file.to_str().unwrap()]);
-    let (sweeper, others) = leader(&rig);
+    let (sweeper, others) = sweeper(&rig);
     let orphan = rig.ask("n == 6 || n == 9").1;
     rig.fault(&["kill", &sweeper]);
     let lost = closed(&rig, &orphan, &others);

@@ -103,3 +103,31 @@ fn an_answer_is_saved_across_three_sites_whose_links_are_long_and_lossy() {
     assert_eq!(sites, ["site1", "site1", "site2", "site2", "site3"]);
     assert_eq!(rig.verified("n < 7")["count"], 7);
 }
+
+#[test]
+fn a_site_that_loses_every_packet_or_flaps_drops_out_and_returns() {
+    let rig = Rig::with_inventory(&["--sites", "3"]);
+    let await_readiness = |status| {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        for querier in [2, 3] {
+            while rig.client().get_at(querier, "/readyz").unwrap().status != status {
+                assert!(Instant::now() < deadline, "querier {querier} never gave {status}");
+                std::thread::sleep(Duration::from_millis(20));
+            }
+        }
+    };
+    assert!(!rig.try_fault(&["lossy", "0.2", "site4"]).status.success());
+    assert!(!rig.try_fault(&["flap", "r0000"]).status.success());
+
+    rig.fault(&["lossy", "1", "site2"]);
+    await_readiness(503);
+    assert_eq!(rig.verified("n < 7")["count"], 7);
+    rig.fault(&["flap", "--down-ms", "3000", "--up-ms", "5000", "site2"]);
+    [200, 503, 200].into_iter().for_each(await_readiness);
+    rig.fault(&["heal"]);
+
+    rig.fault(&["stop", "site2"]);
+    let manifest = rig.manifest();
+    let states = Vec::from_iter((0..5).map(|querier| &manifest["queriers"][querier]["state"]));
+    assert_eq!(states, ["running", "running", "down", "down", "running"]);
+}

@@ -24,8 +24,8 @@ const SECRET: &str = "whsec_dGhpcyBpcyBvbmx5IGEgdGVzdCwgYW5kIG5vIHNlY3JldA==";
 
 /// A webhook receiver. It records every call, and replies with the given status, or never if there
 /// is none.
-struct Receiver {
-    url: String,
+pub struct Receiver {
+    pub url: String,
     state: Arc<Mutex<Received>>,
 }
 
@@ -37,7 +37,7 @@ struct Received {
 }
 
 impl Receiver {
-    fn start(status: Option<u16>) -> Self {
+    pub fn start(status: Option<u16>) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let url = format!("http://{}/hooks/s3cret", listener.local_addr().unwrap());
         let state = Arc::new(Mutex::new(Received { status, ..Received::default() }));
@@ -58,12 +58,12 @@ impl Receiver {
         Self { url, state }
     }
 
-    fn reply_with(&self, status: u16) {
+    pub fn reply_with(&self, status: u16) {
         self.state.lock().unwrap().status = Some(status);
     }
 
     /// Each call's ID and body. Every one must be signed with `secret`.
-    fn calls(&self, secret: &str) -> Vec<(String, Value)> {
+    pub fn calls(&self, secret: &str) -> Vec<(String, Value)> {
         let verified = |(headers, body): &(HeaderMap, Vec<u8>)| {
             Webhook::new(secret).unwrap().verify(body, headers).unwrap();
             (headers["webhook-id"].to_str().unwrap().into(), serde_json::from_slice(body).unwrap())
@@ -477,6 +477,19 @@ fn matches_that_go_silent_in_turn_fire_a_monitor_and_reach_its_next_webhook() {
     eventually("the new webhook is told", || second.calls(SECRET).iter().any(alarm));
     let (_, call) = second.calls(SECRET).into_iter().find(alarm).unwrap();
     assert!(text(&call["data"]["text"]).contains("0 hosts match and 120 more did"), "{call}");
+}
+
+#[test]
+fn a_monitor_under_its_threshold_is_suspect_while_its_matches_are_silent() {
+    let rig = Rig::with_inventory(&["--loss", "0"]);
+    infect(&rig, 4);
+    put(&rig, "m", json!({ "where": "infected", "every_s": 1, "above": 10 }));
+    await_check(&rig, "count", 4);
+    strike(&rig, "unplug", 0..4, json!({}));
+    eventually("it says that its matches are silent", || {
+        let monitor = get(&rig, "/v1/monitors/m");
+        monitor["health"] == "suspect" && monitor["last_check"]["unconfirmed"] == 4
+    });
 }
 
 #[test]

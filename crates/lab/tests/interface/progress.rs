@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use tallyproof_api::client::Progress;
 use tallyproof_sketch::AskOptions;
 
-use crate::forwarding::leader;
+use crate::forwarding::sweeper;
 use crate::rig::{Rig, eventually, host, text};
 
 #[test]
@@ -21,7 +21,7 @@ fn progress_comes_from_the_sweeper_and_ends_with_what_a_plain_request_gets() {
     let seen = Arc::new(Mutex::new(Vec::<Progress>::new()));
     let noted = seen.clone();
     let watching = rig.client().watching(move |it| noted.lock().unwrap().push(it));
-    let others = leader(&rig).1;
+    let others = sweeper(&rig).1;
     for querier in [others[0], (0..5).find(|it| !others.contains(it)).unwrap()] {
         let key = format!("key {querier}");
         let reply = watching.ask_at(querier, "n < 3", Some(&key)).unwrap().success().unwrap();
@@ -64,7 +64,7 @@ fn every_querier_says_whether_a_hosts_path_with_no_relay_is_open() {
 #[test]
 fn a_callers_patience_reaches_the_sweeper_and_is_part_of_the_question() {
     let rig = Rig::with_inventory(&[]);
-    let (client, follower) = (rig.client(), leader(&rig).1[0]);
+    let (client, follower) = (rig.client(), sweeper(&rig).1[0]);
     let ask = |patience_ms: Option<u64>| {
         let patience = patience_ms.map(Duration::from_millis);
         let options = AskOptions { patience, ..AskOptions::default() };

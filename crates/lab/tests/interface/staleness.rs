@@ -106,29 +106,29 @@ fn the_answer_to_an_old_wording_is_not_passed_off_as_that_of_the_named_question(
     }
 }
 
-fn kill_leader_once_silence_is_saved(rig: &Rig) {
+fn kill_sweeper_once_silence_is_saved(rig: &Rig) {
     let client = rig.client();
     eventually("every querier has saved the silence", || {
         let outages = |querier| client.get_at(querier, "/v1/outages").unwrap().json::<Value>();
         (0..5).all(|querier| outages(querier).unwrap()["unheard"] == 40)
     });
-    let mut leader = Value::Null;
-    eventually("there is a leader", || {
-        leader = client.get("/v1/status").unwrap().json::<Value>().unwrap()["leader"].take();
-        leader.is_string()
+    let mut sweeper = Value::Null;
+    eventually("there is a sweeper", || {
+        sweeper = client.get("/v1/status").unwrap().json::<Value>().unwrap()["sweeper"].take();
+        sweeper.is_string()
     });
-    rig.fault(&["kill", text(&leader)]);
+    rig.fault(&["kill", text(&sweeper)]);
 }
 
 #[test]
-fn a_new_leader_never_says_that_dark_stores_are_heard() {
+fn a_new_sweeper_never_says_that_dark_stores_are_heard() {
     let rig = Rig::with_inventory(&["--loss", "0", "--check-in-s", "60"]);
     let client = rig.client();
     let get = |path| client.get(path).and_then(|it| it.success()?.json::<Value>());
     rig.fault(&["offline", "s1", "s2"]);
     rig.ask("true");
-    kill_leader_once_silence_is_saved(&rig);
-    eventually("the next leader has swept", || {
+    kill_sweeper_once_silence_is_saved(&rig);
+    eventually("the next sweeper has swept", || {
         let (Ok(outages), Ok(stores)) = (get("/v1/outages"), get("/v1/stores")) else {
             return false;
         };
@@ -142,11 +142,11 @@ fn a_new_leader_never_says_that_dark_stores_are_heard() {
 }
 
 #[test]
-fn a_new_leader_never_says_that_hosts_are_on_which_fell_silent_after_the_last_answer() {
+fn a_new_sweeper_never_says_that_hosts_are_on_which_fell_silent_after_the_last_answer() {
     let rig = Rig::with_inventory(&["--loss", "0", "--check-in-s", "60"]);
     eventually("an answer is saved", || rig.ask("true").0 == 0);
     rig.fault(&["offline", "s1", "s2"]);
-    kill_leader_once_silence_is_saved(&rig);
+    kill_sweeper_once_silence_is_saved(&rig);
     let client = rig.client();
     eventually("an outage is confirmed", || {
         client.post("/v1/outages", &json!({ "stores": ["s2"] })).is_ok_and(|it| it.status != 503)
@@ -154,7 +154,7 @@ fn a_new_leader_never_says_that_hosts_are_on_which_fell_silent_after_the_last_an
     eventually("its hosts are away", || {
         client.get("/v1/outages").and_then(|it| it.json::<Value>()).is_ok_and(|it| it["away"] == 20)
     });
-    eventually("the next leader has swept", || {
+    eventually("the next sweeper has swept", || {
         let is_swept = client.get("/v1/stores").is_ok_and(|it| !it.is_out_of_date);
         for reply in (0..5).filter_map(|at| client.get_at(at, "/v1/hosts?store=s1").ok()) {
             let Ok(page) = reply.success().and_then(|it| it.json::<Value>()) else { continue };

@@ -14,6 +14,7 @@ use super::roster::{Generation, Replacement, Replacements};
 use crate::consensus::{Types, Vote};
 use crate::leader::{Done, Task};
 use crate::peer_status::PeerStatus;
+use crate::reach::Pulse;
 use crate::record::Packed;
 use crate::store::{Head, Held, Line, Place, Serial};
 use crate::{NodeId, Status, Unavailable};
@@ -72,7 +73,7 @@ pub enum Request {
     Fetch(Serial),
     /// For the leader's handler. Any number of `Running` come before the reply.
     Call(Bytes),
-    /// The leader steps down, and names the querier that is to stand.
+    /// The leader resigns. It names itself, and leaves the choice of an heir to its followers.
     Transfer(TransferLeaderRequest<Types>),
     /// From an operator. The reply is `Noted`, once the replacement is on the disk.
     Replace(NodeId, Replacement),
@@ -85,6 +86,9 @@ pub enum Request {
     Search {
         id: String,
     },
+    /// For the listener. The reply is `Noted`.
+    Tell(Bytes),
+    Pulse(Pulse),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -105,6 +109,7 @@ pub enum Reply {
     Noted,
     Line(Line),
     Searched(Option<Held>),
+    Pulse(Pulse),
 }
 
 impl Reply {

@@ -1,6 +1,7 @@
 //! Traffic between queriers: requests and replies over mutually authenticated TLS.
 
 mod address_book;
+mod appends;
 mod connection;
 mod identity;
 mod message;
@@ -34,16 +35,22 @@ use crate::{Config, NodeId};
 pub enum Lane {
     Ledger,
     Calls,
+    /// Small and frequent messages, whose delay matters.
+    Signals,
+    Pulses,
 }
 
 impl Lane {
     fn max_idle(self) -> usize {
         match self {
-            Lane::Ledger => 16,
+            Lane::Ledger | Lane::Signals => 16,
             Lane::Calls => 64,
+            Lane::Pulses => 1,
         }
     }
 }
+
+const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 
 type Idle = HashMap<(NodeId, Lane), Vec<Connection>>;
 
@@ -71,17 +78,27 @@ impl Peers {
         request: &Request,
         timeout: Duration,
     ) -> io::Result<Reply> {
+        self.call_on(Lane::Ledger, to, request, timeout).await
+    }
+
+    pub async fn call_on(
+        &self,
+        lane: Lane,
+        to: NodeId,
+        request: &Request,
+        timeout: Duration,
+    ) -> io::Result<Reply> {
         let result = within(timeout, async {
-            if let Some(connection) = self.take_idle(to, Lane::Ledger)
-                && let Ok(reply) = self.exchange(to, connection, request).await
+            if let Some(connection) = self.take_idle(to, lane)
+                && let Ok(reply) = self.exchange((to, lane), connection, request).await
             {
                 return Ok(reply);
             }
-            self.exchange(to, self.connect(to).await?, request).await
+            self.exchange((to, lane), self.connect(to).await?, request).await
         })
         .await;
         if result.is_err() {
-            self.close_idle(to, Lane::Ledger);
+            self.close_idle(to, lane);
         }
         result
     }
@@ -105,6 +122,20 @@ impl Peers {
         }
     }
 
+    /// Opens connections until this many to the peer are idle, for Raft and for saves.
+    pub async fn open_spares(&self, to: NodeId, wanted: usize) {
+        let open = self.idle().get_mut(&(to, Lane::Ledger)).map_or(0, |idle| {
+            idle.retain_mut(|connection| connection.readable().now_or_never().is_none());
+            idle.len()
+        });
+        let dial = |_| async {
+            if let Ok(connection) = within(DIAL_TIMEOUT, self.connect(to)).await {
+                self.keep_idle(to, Lane::Ledger, connection);
+            }
+        };
+        futures_util::future::join_all((open..wanted).map(dial)).await;
+    }
+
     /// After one connection has failed the others are most likely dead too, and each would cost a timeout.
     pub fn close_idle(&self, to: NodeId, lane: Lane) {
         self.idle().remove(&(to, lane));
@@ -112,13 +143,13 @@ impl Peers {
 
     async fn exchange(
         &self,
-        to: NodeId,
+        (to, lane): (NodeId, Lane),
         mut connection: Connection,
         request: &Request,
     ) -> io::Result<Reply> {
         connection.send(request).await?;
         let reply = connection.receive().await?;
-        self.keep_idle(to, Lane::Ledger, connection);
+        self.keep_idle(to, lane, connection);
         Ok(reply)
     }
 
@@ -127,10 +158,7 @@ impl Peers {
             self.config.peers.get(&to).ok_or_else(|| io::Error::other("no such querier"))?;
         let moved = self.known().about(to, None).moved(to, configured);
         let address = moved.unwrap_or_else(|| configured.clone());
-        // TCP's handshake is one round trip. TLS and the hellos are two more.
-        #[cfg(feature = "test-hooks")]
-        crate::link_filter::travel(self.config.link_filter.as_ref(), to, 2).await;
-        let dialled = Connection::dial(&address, &self.config.tls).await;
+        let dialled = Connection::dial_peer(&address, &self.config, to).await;
         match dialled.as_ref().err().and_then(|error| error.get_ref()?.downcast_ref()) {
             Some(&format) => self.known().other_formats.insert(to, format),
             None => self.known().other_formats.remove(&to),
@@ -138,8 +166,6 @@ impl Peers {
         let mut connection = dialled?;
         connection.send(&Some(self.hello())).await?;
         let hello: Hello = connection.receive().await?;
-        #[cfg(feature = "test-hooks")]
-        crate::link_filter::travel(self.config.link_filter.as_ref(), to, 4).await;
         if hello.id != to {
             return Err(io::Error::other(format!(
                 "{address} is querier {}, not querier {to}",

@@ -4,6 +4,8 @@ use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use futures_util::future::BoxFuture;
+use futures_util::stream::{self, BoxStream, Stream, StreamExt};
 use openraft::alias::SnapshotOf;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
@@ -13,8 +15,9 @@ use openraft::raft::{
 };
 use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 
-use super::{Reply, Request, timeout_for, transfer};
-use crate::consensus::{LEASE, Types, Vote, size_bytes};
+use super::appends::{Appends, clear_to_send, time_allowed};
+use super::{Lane, Reply, Request, transfer};
+use crate::consensus::{LEASE, Types, Vote};
 use crate::node::Node;
 use crate::store::SnapshotData;
 use crate::{NodeId, kinship};
@@ -22,6 +25,8 @@ use crate::{NodeId, kinship};
 /// A vote counts only this long after its election began. Recovery relies on it: once this time has
 /// passed, no vote that a querier gave and then forgot can still decide an election.
 pub const VOTE_WINDOW: Duration = Duration::from_millis(1000);
+
+type Appended = Result<AppendResult<Types>, RPCError<Types>>;
 
 #[derive(Clone)]
 pub struct Network {
@@ -60,12 +65,7 @@ impl RaftNetworkFactory<Types> for Network {
 impl Client {
     async fn call(&self, request: Request, timeout: Duration) -> Result<Reply, Unreachable<Types>> {
         let node = &self.network.node;
-        // A leader whose disk hangs cannot finish any write. Stopping its messages lets the others
-        // replace it.
-        if node.store().is_ok_and(|store| store.is_stalled()) {
-            return Err(Unreachable::from_string("this querier's disk has stalled"));
-        }
-        self.check_kinship().await?;
+        clear_to_send(node, self.target).await.map_err(unreachable)?;
         let reply = node.peers.call(self.target, &request, timeout).await.map_err(unreachable)?;
         node.kinship.hear(self.target);
         Ok(reply)
@@ -94,15 +94,38 @@ impl RaftNetworkV2<Types> for Client {
         &mut self,
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
-    ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        let timeout = match &request.entries[..] {
-            [] => LEASE,
-            entries => timeout_for(2 * LEASE, entries.iter().map(size_bytes).sum()),
-        };
+    ) -> Appended {
+        let timeout = time_allowed(&request);
         match self.call(Request::Append(request), timeout).await? {
             Reply::Append(result) => Ok(result.map_err(Into::into)),
             other => Err(unreachable(other.unwanted()).into()),
         }
+    }
+
+    fn stream_append<'s, S>(
+        &'s mut self,
+        requests: S,
+        _: RPCOption,
+    ) -> BoxFuture<'s, Result<BoxStream<'s, Appended>, RPCError<Types>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        let (node, to) = (&*self.network.node, self.target);
+        let replies =
+            stream::unfold(Some(Appends::new(node, to, requests)), move |appends| async move {
+                let mut appends = appends?;
+                match appends.next_reply().await.transpose()? {
+                    Ok(result) => {
+                        let rest = result.is_ok().then_some(appends);
+                        Some((Ok(result.map_err(Into::into)), rest))
+                    }
+                    Err(error) => {
+                        node.peers.close_idle(to, Lane::Ledger);
+                        Some((Err(unreachable(error).into()), None))
+                    }
+                }
+            });
+        Box::pin(async { Ok(replies.boxed()) })
     }
 
     async fn vote(

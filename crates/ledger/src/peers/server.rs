@@ -17,6 +17,8 @@ use crate::{Unavailable, absence, calls};
 
 const MAX_CONNECTIONS: usize = 2048;
 const HELLO_TIMEOUT: Duration = Duration::from_secs(3);
+/// Followers miss a leader at slightly different moments, so a pre-vote waits this long for ours.
+const TIME_TO_AGREE: Duration = Duration::from_millis(200);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// With the usual backlog of 128, a burst of calls would lose SYNs, and each would wait a second.
@@ -97,11 +99,8 @@ async fn respond(
         }
         Request::Vote { request, trial } => Reply::Vote(vote(node, request, trial).await?),
         Request::Transfer(request) => {
-            let (raft, log_watermark) = node.raft_and_watermark()?;
-            if log_watermark.is_some() {
-                return Err(Unavailable::new("this querier may not stand until it has caught up"));
-            }
-            Reply::Transfer(raft.handle_transfer_leader(request).await.map_err(Unavailable::new)?)
+            node.resigned.send_replace(Some(*request.from_leader()));
+            Reply::Transfer(Ok(()))
         }
         Request::Copy { vote, head } => {
             let reply = transfer::receive_copy(node, connection, vote, head).await;
@@ -131,6 +130,21 @@ async fn respond(
             Reply::Noted
         }
         Request::Call(_) => unreachable!("a call takes the connection with it"),
+        Request::Tell(message) => {
+            let listener = node.listener.borrow().clone();
+            if let Some((listener, from)) = listener.zip(connection.peer()) {
+                listener(from.id, message);
+            }
+            Reply::Noted
+        }
+        Request::Pulse(pulse) => {
+            node.raft()?;
+            if let Some(from) = connection.peer() {
+                node.note_reach(|reach| reach.hear(from.id, pulse));
+            }
+            node.note_resignation(pulse.resigned);
+            Reply::Pulse(node.pulse())
+        }
         Request::PeerStatus => Reply::PeerStatus(node.peer_status()?),
         Request::Status => Reply::Status(node.status()),
         Request::Lead { task, pass_on } => Reply::Done(node.lead_for_peer(task, pass_on).await?),
@@ -154,6 +168,13 @@ async fn vote(
     let (raft, log_watermark) = node.raft_and_watermark()?;
     if request.last_log_id < log_watermark {
         return Err(Unavailable::new("the candidate lacks entries that may have been saved"));
+    }
+    if trial {
+        let (candidate, mut leaders) = (request.vote.leader_id.node_id, node.leader.subscribe());
+        let is_gone = leaders.wait_for(|leader| leader.is_none_or(|id| id == candidate));
+        if tokio::time::timeout(TIME_TO_AGREE, is_gone).await.is_err() {
+            return Err(Unavailable::new("this querier still hears the leader"));
+        }
     }
     let response = if trial { raft.pre_vote(request).await } else { raft.vote(request).await };
     response.map_err(Unavailable::new)

@@ -59,7 +59,11 @@ fn derive(own: &[u8; 32], others: &[[u8; 32]]) -> Result<PeerTls, Box<dyn Error>
         deprecated,
         reason = "ring lacks post-quantum key exchange, but is far lighter to build"
     )]
-    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let provider = Arc::new(rustls::crypto::CryptoProvider {
+        // The default is P-384, which costs several times as much as the rest of a handshake.
+        kx_groups: vec![rustls::crypto::ring::kx_group::X25519],
+        ..rustls::crypto::ring::default_provider()
+    });
     let verifier =
         WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
     let mut server = ServerConfig::builder_with_provider(provider.clone())

@@ -5,6 +5,7 @@ mod chaos;
 mod disks;
 mod formats;
 mod histories;
+mod leading;
 mod operating;
 mod resumed;
 mod rig;

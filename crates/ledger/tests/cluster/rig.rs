@@ -38,8 +38,8 @@ impl test_hooks::LinkFilter for Cuts {
         !self.0.lock().unwrap().contains(&(from, to))
     }
 
-    fn delay(&self, _: NodeId) -> Duration {
-        *self.1.lock().unwrap()
+    fn stream(self: Arc<Self>, _: NodeId) -> Option<test_hooks::Arrival> {
+        Some(Box::new(move |_| Instant::now() + *self.1.lock().unwrap()))
     }
 }
 

@@ -1,9 +1,6 @@
 use std::time::Duration;
 
-use crate::{
-    tuning::TUNING,
-    wire::{MAX_COPIES, Stamp},
-};
+use crate::{tuning::TUNING, wire::Stamp};
 
 /// How often an agent has answered one relay about one sweep.
 ///
@@ -24,7 +21,7 @@ impl Allowance {
         (self.answers == 0 || age > TUNING.sweep_lifetime).then_some(())?;
         (elapsed >= TUNING.answer_spacing * u32::from(self.answers).pow(2)).then_some(())?;
         (self.answers, self.last_sent_ms) = (self.answers.saturating_add(1), stamp.sent_ms);
-        Some(if self.answers <= TUNING.full_answers { copies.clamp(1, MAX_COPIES) } else { 1 })
+        Some(if self.answers <= TUNING.full_answers { copies.clamp(1, TUNING.copies) } else { 1 })
     }
 }
 
@@ -61,7 +58,7 @@ mod tests {
         for n in 1..TUNING.full_answers {
             assert_eq!(
                 allowance.take(TUNING.sweep_lifetime, at(n.into()), u8::MAX),
-                Some(MAX_COPIES)
+                Some(TUNING.copies)
             );
         }
         assert_eq!(allowance.take(TUNING.sweep_lifetime, at(100), u8::MAX), Some(1));

@@ -2,11 +2,15 @@ use std::{cell::RefCell, collections::VecDeque, rc::Rc, sync::Arc};
 
 use tallyproof_question::{EvalError, Host, Question, list::List};
 use tallyproof_registry::PublicKey;
-use tallyproof_sketch::{GroupValue, ListVersion, Serial, Verdict, Verdicts};
+use tallyproof_sketch::{ListVersion, Serial, Verdict, Verdicts, Wording, values::HostValue};
 
-use super::{MAX_OPEN_SWEEPS, keyring::Keyring};
+use super::paged::{Found, Paged};
+use super::{MAX_OPEN_SWEEPS, check_budget::CheckBudget, keyring::Keyring, values::OwnValue};
 use crate::content::{ContentId, Holdings};
 use crate::wire::{Definitions, Errand, Hint, QuestionText, SignedSweep, SweepId};
+
+/// `group_by` fails on a value whose JSON is longer. A short expression can repeat a fact a billion times.
+const MAX_VALUE_BYTES: usize = 1 << 20;
 
 /// Checks, decrypts and compiles sweeps.
 ///
@@ -21,6 +25,7 @@ pub(super) struct OpenedSweep {
     pub signed_by: PublicKey,
     pub texts: Vec<QuestionText>,
     pub hint: Hint,
+    paged: Paged,
     /// `None` for a question that this release cannot compile. Empty unless agents share the cache:
     /// one that is alone uses each question once, and drops it at once.
     questions: Vec<Option<Question>>,
@@ -53,7 +58,7 @@ impl SweepCache {
         let signed = SignedSweep::parse(id, bytes)?;
         let keys = keyring.iter().find(|held| signed.is_by(&held.keys.fleet_key))?.keys;
         let (texts, hint) = signed.sweep.decrypt(&keys.question_secret)?;
-        let compile = |text| Question::compile(text).ok();
+        let compile = |text: &str| (!text.is_empty()).then(|| Question::compile(text).ok())?;
         let shared = if Rc::strong_count(&self.0) > 1 { &texts[..] } else { &[] };
         let questions = shared.iter().map(|it| compile(it.prompt.wording().expression)).collect();
         let groupings = texts.iter().map(|it| compile(it.prompt.wording().group_by?)).collect();
@@ -65,6 +70,7 @@ impl SweepCache {
         Some(Rc::clone(cache.push_back_mut(Rc::new(OpenedSweep {
             signed,
             signed_by: keys.fleet_key,
+            paged: Paged::new(&texts),
             texts,
             hint,
             questions,
@@ -82,54 +88,93 @@ pub fn open_lists<'a>(
 }
 
 impl OpenedSweep {
+    pub fn wording(&self, query: usize) -> Wording<'_> {
+        let prompt = &self.texts[query].prompt;
+        prompt
+            .options
+            .wording(self.paged.get(query).map_or(&prompt.expression, |it| &it.expression))
+    }
+
     pub fn evaluate(
         &self,
         (host, content): (&Host, &Holdings),
         keyring: &Keyring,
         definitions: Option<&Definitions>,
         may_be_a_clone: bool,
+        budget: &mut CheckBudget,
     ) -> Verdicts {
         let can_do = |text: &QuestionText| match &text.prompt.errand {
             Some(Errand::CheckKey(fleet_key)) => keyring.find(fleet_key).is_some(),
             _ => !text.has_unknown_errand,
         };
-        let verdict = |question: &Option<Question>, text: &QuestionText| {
+        let verdict = |question: &Option<Question>,
+                       text: &QuestionText,
+                       budget: &mut CheckBudget| {
             let question = question.as_ref().filter(|_| text.means(definitions)[0] && can_do(text));
             // A check of keys is about this agent, and not about its host.
             let may_deny =
                 !may_be_a_clone || matches!(text.prompt.errand, Some(Errand::CheckKey(_)));
             let since_s = text.prompt.options.since_s;
             let lists = open_lists(&text.prompt.options.lists, |id| content.get(id));
-            match question.map(|it| it.evaluate_with(&it.during(host, since_s), &lists)) {
+            let evaluate = |question: &Question| match text.is_check {
+                true => budget.evaluate(question, (host, since_s), &lists),
+                false => question.evaluate_with(&question.during(host, since_s), &lists),
+            };
+            match question.map(evaluate) {
                 Some(Ok(true)) => Verdict::Match,
                 Some(Ok(false)) if may_deny => Verdict::NoMatch,
                 Some(Err(EvalError::MissingList(_))) => Verdict::Lacking,
                 _ => Verdict::Error,
             }
         };
-        let verdict_on = |(at, text): (usize, &QuestionText)| match self.questions.get(at) {
-            Some(question) => verdict(question, text),
-            None => verdict(&Question::compile(&text.prompt.expression).ok(), text),
+        let lacking = self.paged.read(&self.texts, content, budget);
+        let verdict_on = |(at, text): (usize, &QuestionText)| {
+            let found = self.paged.get(at);
+            let expression = found.map_or(&text.prompt.expression, |it| &it.expression);
+            let compile = || Question::compile(expression).ok();
+            match (self.questions.get(at), found) {
+                _ if lacking >> at & 1 == 1 => Verdict::Lacking,
+                _ if text.is_check && !budget.may_compile(expression) => Verdict::Error,
+                (Some(_), Some(Found { shared, .. })) => {
+                    verdict(shared.get_or_init(compile), text, budget)
+                }
+                (Some(question), None) => verdict(question, text, budget),
+                (None, _) => verdict(&compile(), text, budget),
+            }
         };
         self.texts.iter().enumerate().map(verdict_on).collect()
     }
 
-    pub fn has_groups(&self) -> bool {
-        self.groupings.iter().any(Option::is_some)
+    /// Hosts that do not match work theirs out too, so that reply times do not reveal who does.
+    pub fn values(
+        &self,
+        host: (&Host, &Holdings),
+        definitions: Option<&Definitions>,
+        verdicts: Verdicts,
+    ) -> Box<[OwnValue]> {
+        let grouped = (0..).zip(&self.texts).filter(|it| it.1.prompt.options.needs_fingerprints());
+        let own = |(query, _): (u8, _)| {
+            let value =
+                self.group_value(query.into(), host, definitions).unwrap_or_else(HostValue::failed);
+            let digest = self.signed.query(query)?.digest();
+            Some(OwnValue::new((query, &digest), verdicts.get(query.into()), &value))
+        };
+        grouped.filter_map(own).collect()
     }
 
-    /// `None` if the question has no groups, or its `group_by` fails on this host.
-    pub fn group_value(
+    /// `None` if the question's `group_by` fails on this host.
+    fn group_value(
         &self,
         query: usize,
         (host, content): (&Host, &Holdings),
         definitions: Option<&Definitions>,
-    ) -> Option<GroupValue> {
+    ) -> Option<HostValue> {
         self.texts[query].means(definitions)[1].then_some(())?;
         let grouping = self.groupings[query].as_ref()?;
         let host = grouping.during(host, self.texts[query].prompt.options.since_s);
         let lists = open_lists(&self.texts[query].prompt.options.lists, |id| content.get(id));
-        let json = grouping.value_as_json_with(&host, &lists, GroupValue::BYTES);
-        Some(GroupValue::new(&json.ok()?))
+        let json = grouping.value_as_json_with(&host, &lists, MAX_VALUE_BYTES);
+        // JSON that was cut short does not parse.
+        HostValue::from_json(&json.ok()?)
     }
 }

@@ -3,44 +3,49 @@
 
 mod allowance;
 mod cache;
+mod check_budget;
 mod content;
 mod direct;
 mod keyring;
+mod open;
+mod paged;
 mod run;
 mod segment;
 mod twins;
 mod uplink;
+mod values;
 
-use std::{net::SocketAddr, rc::Rc, sync::Arc, time::Duration};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
+use arrayvec::ArrayVec;
 use constant_time_eq::constant_time_eq;
 use rand::{SeedableRng, rngs::SmallRng};
-use smallvec::SmallVec;
+
 use tallyproof_question::Host;
 use tallyproof_registry::{Credentials, MAX_PATHS, PublicKey, RelayId, SecretKey};
-use tallyproof_sketch::{GroupValue, Opening, Receipt, Serial, Verdict, Verdicts, Witness};
+use tallyproof_sketch::{Fingerprints, Opening, Receipt, Serial, Verdict, Witness};
 
 pub use self::uplink::crowd_delay;
-use self::{
-    allowance::Allowance,
-    cache::OpenedSweep,
-    direct::DirectPaths,
-    keyring::{Held, Keyring},
-    run::Run,
-    segment::{Collection, Segment, Step},
-    uplink::Uplink,
-};
 pub use self::{
     cache::{SweepCache, open_lists},
     keyring::MissingKeys,
     run::{Leave, Silent},
     segment::Subnet,
 };
+use self::{
+    check_budget::CheckBudget,
+    direct::DirectPaths,
+    keyring::{Held, Keyring},
+    open::{OpenSweep, OpenSweeps},
+    run::Run,
+    segment::{Collection, Segment, Step},
+    uplink::Uplink,
+};
 use crate::{
     Node, Outbox, Time,
     content::Holdings,
     rate_limiter::SweepChecks,
-    replay_window::{ReplayWindow, least_needed},
+    replay_window::ReplayWindow,
     tuning::TUNING,
     wire::{
         Aggregate, DIRECT, Definitions, Errand, Frame, FromAgent, Kind, LinkKey, Mac, MovedStore,
@@ -50,9 +55,6 @@ use crate::{
 
 /// Exceeds the number of sweeps that five queriers can have open at once.
 const MAX_OPEN_SWEEPS: usize = 64;
-
-/// This many open sweeps are stored inline, which saves a CPU cache miss for each sweep.
-const USUAL_OPEN_SWEEPS: usize = 8;
 
 /// The most polls that a host answers for one relay in one sweep: enough for four collectors, since
 /// a relay replaces one that is silent.
@@ -70,8 +72,7 @@ const GREETING_GAP: Duration = Duration::from_secs(3);
 pub struct Agent {
     /// The MACs of the last datagrams that the agent acted on, so that copies are dropped cheaply.
     recent: [Mac; 4],
-    /// Oldest first.
-    open: SmallVec<[OpenSweep; USUAL_OPEN_SWEEPS]>,
+    open: OpenSweeps,
     evaluated: ReplayWindow,
     content: Box<Holdings>,
     /// Those that the facts about indicators come from. `None` on a host whose facts are made up.
@@ -79,6 +80,9 @@ pub struct Agent {
     segment: Option<Segment>,
     collections: Vec<Collection>,
     uplinks: Vec<Uplink>,
+    /// What each poll needs of them: their relays, and whether any answers. This saves CPU cache misses.
+    relays: ArrayVec<RelayId, MAX_PATHS>,
+    has_a_link: bool,
     direct: DirectPaths,
     /// If no sweep has come by this time, the agent sends hellos, in case its relays have lost its
     /// address.
@@ -99,30 +103,12 @@ pub struct Agent {
     swept_by: Option<PublicKey>,
     wake_at: Time,
     cache: SweepCache,
+    check_budget: CheckBudget,
     host: Arc<Host>,
     keyring: Keyring,
     credentials: Credentials,
     key: SecretKey,
     rng: SmallRng,
-}
-
-/// A sweep that this agent has evaluated. The verdicts stay fixed even if the facts change.
-struct OpenSweep {
-    id: SweepId,
-    opened: Rc<OpenedSweep>,
-    opened_at: Time,
-    verdicts: Verdicts,
-    /// The facts that were evaluated, kept only if the sweep has a `group_by`. Few hosts are asked
-    /// for a witness, so group values are computed on demand.
-    host: Option<(Arc<Host>, Option<Arc<Definitions>>)>,
-    /// By slot, a bit for each poll that it has answered, chosen by the collector and the attempt.
-    /// If two collectors share their bits, the relay asks the hosts itself.
-    polls: [u64; SLOTS],
-    /// What it has signed, by query. Each of its relays asks for the same witness.
-    signed: Vec<(u8, Witness)>,
-    /// By slot.
-    receipts: [Allowance; SLOTS],
-    witnesses: [Allowance; SLOTS],
 }
 
 /// A slot for each relay, and a last one for the queriers, of which only one asks in any sweep.
@@ -164,13 +150,15 @@ impl Agent {
     ) -> Self {
         let mut agent = Self {
             recent: Default::default(),
-            open: SmallVec::new(),
+            open: OpenSweeps::default(),
             evaluated: ReplayWindow::default(),
             content: Box::default(),
             definitions: None,
             segment: None,
             collections: Vec::new(),
             uplinks: Vec::new(),
+            relays: ArrayVec::new(),
+            has_a_link: false,
             direct: DirectPaths::new(seed),
             idle_at: next_idle(now),
             is_idle: false,
@@ -184,6 +172,7 @@ impl Agent {
             swept_by: None,
             wake_at: now,
             cache,
+            check_budget: CheckBudget::default(),
             host,
             keyring: Keyring::new(&credentials),
             credentials,
@@ -247,7 +236,7 @@ impl Agent {
 
     /// Whether any of its relays answers.
     pub fn has_a_link(&self) -> bool {
-        self.uplinks.iter().any(Uplink::is_up)
+        self.has_a_link
     }
 
     /// Drops the keys that a rotation has replaced, if that is due. Returns whether they are gone.
@@ -301,7 +290,7 @@ impl Agent {
             },
             _ => return None,
         };
-        self.open.iter().all(|open| open.id != id).then_some(())?;
+        self.open.position(id).is_none().then_some(())?;
         let is_authentic = match relay {
             Some(DIRECT) => self.keyring.iter().any(|held| held.direct.verifies(frame)),
             Some(relay) => {
@@ -350,7 +339,7 @@ impl Agent {
     }
 
     fn take_from_relay(&mut self, now: Time, frame: Frame<'_>, out: &mut Outbox) -> Option<()> {
-        let (message, was_cut_off) = (frame.peek()?, !self.uplinks.iter().any(Uplink::is_up));
+        let (message, was_cut_off) = (frame.peek()?, !self.has_a_link);
         let (ToAgent::Welcome { relay, .. }
         | ToAgent::Ask { relay, .. }
         | ToAgent::Challenge { relay, .. }
@@ -360,7 +349,7 @@ impl Agent {
         else {
             return None;
         };
-        let from = self.uplinks.iter().position(|uplink| uplink.relay.relay == relay)?;
+        let from = self.relays.iter().position(|&it| it == relay)?;
         let uplink = &mut self.uplinks[from];
         uplink.key.verifies(frame).then_some(())?;
         let (sweep, stamp, copies, request) = match message {
@@ -428,6 +417,7 @@ impl Agent {
         let open = &mut self.open[at];
         let allowance = match request {
             Request::Witness(_) => &mut open.witnesses[from],
+            Request::Text(_) => &mut open.texts[from],
             _ => &mut open.receipts[from],
         };
         let copies = allowance.take(now - open.opened_at, stamp, copies)?;
@@ -450,6 +440,7 @@ impl Agent {
                 self.reply(asker, &FromAgent::Receipt { sweep, receipt, echo: stamp }, out);
             }
             Request::Witness(request) => self.testify(at, asker, request, out),
+            Request::Text(request) => _ = self.send_texts(at, asker, request, out),
         }
         Some(())
     }
@@ -469,7 +460,7 @@ impl Agent {
         }
         poll.wanted.contains(seat).then_some(())?;
         let key = self.keyring.iter().find(|held| held.lan.verifies(frame))?.lan;
-        let uplink = self.uplinks.iter().position(|it| it.relay.relay == poll.relay);
+        let uplink = self.relays.iter().position(|&it| it == poll.relay);
         let uplink = uplink.or((poll.relay == DIRECT).then_some(MAX_PATHS))?;
         let at = self.evaluate(now, (poll.sweep, frame.sweep), (uplink, true))?;
         let number =
@@ -509,7 +500,7 @@ impl Agent {
             let late = FromAgent::Collected { sweep, receipts: receipts.clone(), echo: None };
             askers.iter().for_each(|&asker| self.reply(asker, &late, out));
         }
-        self.set_timer();
+        self.wake_at = self.collections[at].due.map_or(self.wake_at, |it| it.min(self.wake_at));
         Some(())
     }
 
@@ -521,7 +512,7 @@ impl Agent {
         (id, bytes): (SweepId, &[u8]),
         (slot, is_poll): (usize, bool),
     ) -> Option<usize> {
-        if let Some(at) = self.open.iter().rposition(|open| open.id == id) {
+        if let Some(at) = self.open.position(id) {
             return Some(at);
         }
         self.keyring.retire_if_due(now);
@@ -560,39 +551,34 @@ impl Agent {
             self.has_old_relays |= registry_version > config.version && news != known;
         }
 
-        let is_old = |open: &OpenSweep| now - open.opened_at > TUNING.sweep_lifetime;
-        while self.open.len() >= MAX_OPEN_SWEEPS || self.open.first().is_some_and(is_old) {
-            let at = match self.open.first().is_some_and(is_old) {
-                true => Some(0),
-                false => least_needed(self.open.iter().map(|it| it.opened.signed.sweep.serial)),
-            };
-            // Only queriers can start runs, so few stay open even then.
-            let Some(at) = at else { break };
-            let expired = self.open.remove(at).id;
+        while let Some(expired) = self.open.expire(now) {
             self.collections.retain(|collection| collection.sweep != expired);
         }
         let definitions = self.definitions.as_deref();
+        let may_be_a_clone = self.may_be_a_clone(now);
+        self.check_budget.refill(now);
         let verdicts = opened.evaluate(
             (&self.host, &self.content),
             &self.keyring,
             definitions,
-            self.may_be_a_clone(now),
+            may_be_a_clone,
+            &mut self.check_budget,
         );
-        let host = opened.has_groups().then(|| (Arc::clone(&self.host), self.definitions.clone()));
-        let (polls, signed, receipts, witnesses) = Default::default();
+        let values = opened.values((&self.host, &self.content), definitions, verdicts);
+        let (polls, signed, receipts, witnesses, texts) = Default::default();
         let opened_at = now;
-        self.open.push(OpenSweep {
+        Some(self.open.push(OpenSweep {
             id,
             opened,
             opened_at,
             verdicts,
-            host,
+            values,
             polls,
             signed,
             receipts,
             witnesses,
-        });
-        Some(self.open.len() - 1)
+            texts,
+        }))
     }
 
     /// Whether a sweep of this version may follow a rotation that the agent has missed.
@@ -606,10 +592,12 @@ impl Agent {
     }
 
     fn receipt(&self, now: Time, at: usize) -> Option<Receipt> {
-        let OpenSweep { opened, verdicts, .. } = &self.open[at];
+        let OpenSweep { opened, verdicts, values, .. } = &self.open[at];
         let (digest, queries) = (&opened.signed.digest, opened.texts.len());
         let key = self.keys(&self.open[at])?.receipt.of_run(self.run.id);
-        let receipt = key.seal(digest, self.credentials.agent, queries, *verdicts);
+        let fingerprints = Fingerprints::from_iter(values.iter().map(|it| it.fingerprint));
+        let receipt =
+            key.seal_with(digest, self.credentials.agent, queries, *verdicts, &fingerprints);
         Some(Receipt { run: self.run.name_at(now), ..receipt })
     }
 
@@ -632,16 +620,12 @@ impl Agent {
     }
 
     fn sign(&self, at: usize, query: u8) -> Option<Witness> {
-        let open @ OpenSweep { opened, verdicts, host, .. } = &self.open[at];
+        let open @ OpenSweep { opened, verdicts, values, .. } = &self.open[at];
         let (digest, verdict) = (opened.signed.query(query)?.digest(), verdicts.get(query.into()));
-        // A decoy also computes its group value, so that reply times do not reveal who matched.
-        let value = host.as_ref().and_then(|(host, definitions)| {
-            opened.group_value(query.into(), (host, &self.content), definitions.as_deref())
-        });
-        let value = value.filter(|_| verdict == Verdict::Match).unwrap_or(GroupValue::EMPTY);
+        let fingerprint =
+            values.iter().find(|it| it.query == query).map(|it| it.fingerprint).unwrap_or_default();
         let opening = Opening::new(&self.keys(open)?.keys.agent_secret, &digest, verdict);
-        let seal =
-            Opening { value, ..opening }.seal(opened.texts[usize::from(query)].prompt.wording());
+        let seal = Opening { fingerprint, ..opening }.seal(opened.wording(query.into()));
         Some(Witness::sign(&self.key, &digest, self.credentials.agent, seal))
     }
 
@@ -675,8 +659,7 @@ impl Agent {
             Via::Relay(uplink) => self.uplinks.get(uplink)?.relay.relay,
             Via::Querier(..) => DIRECT,
         };
-        let (segment, open) =
-            (self.segment.as_ref()?, self.open.iter().rfind(|it| it.id == sweep)?);
+        let (segment, open) = (self.segment.as_ref()?, &self.open[self.open.position(sweep)?]);
         let (agent, poll) =
             (self.credentials.agent, Poll { sweep, part: self.place().0, relay, attempt, wanted });
         let key = self.keys(open)?.lan;
@@ -717,7 +700,10 @@ impl Agent {
         self.set_timer();
     }
 
+    /// Call it whenever an uplink or a timer may have changed.
     fn set_timer(&mut self) {
+        self.relays = self.uplinks.iter().map(|it| it.relay.relay).collect();
+        self.has_a_link = self.uplinks.iter().any(Uplink::is_up);
         let hellos = self.uplinks.iter().map(|uplink| uplink.hello_at);
         let collections = self.collections.iter().filter_map(|collection| collection.due);
         self.wake_at = hellos

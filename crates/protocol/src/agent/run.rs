@@ -102,7 +102,7 @@ impl Agent {
     }
 
     /// While another machine may be the host, this one's "no" proves nothing.
-    pub(super) fn may_be_a_clone(&self, now: Time) -> bool {
+    pub fn may_be_a_clone(&self, now: Time) -> bool {
         self.run.leave == Leave::Lacking || self.twin(now).is_some()
     }
 

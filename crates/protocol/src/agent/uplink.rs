@@ -3,6 +3,7 @@ use std::time::Duration;
 use rand::{Rng, RngExt};
 use tallyproof_registry::{AgentId, Neighbour, SecretKey};
 
+use super::Agent;
 use crate::{
     Outbox, Time,
     rate_limiter::SweepChecks,
@@ -62,6 +63,11 @@ impl Uplink {
 
     pub fn is_up(&self) -> bool {
         self.welcomed && self.unanswered <= UNANSWERED_WHEN_DOWN
+    }
+
+    /// Whether two hellos in a row have gone unanswered.
+    pub fn is_failing(&self) -> bool {
+        self.unanswered > 2
     }
 
     pub fn was_welcomed(&self) -> bool {
@@ -128,5 +134,24 @@ impl Uplink {
             self.freshness = Freshness { nonce: nonce.wrapping_add(1), cookie: None };
         }
         is_answer
+    }
+}
+
+/// In a larger fleet, the loss of a zone would have more hosts check in than the queriers can serve.
+const LARGEST_EAGER_FLEET: u32 = 15_000;
+
+impl Agent {
+    /// Whether it should check in ahead of its routine, in a fleet of this size. Relays that answer
+    /// hellos and pass on no sweeps are of no more use than dead ones.
+    pub fn lacks_relays(&self, registered: u32) -> bool {
+        let working = self.uplinks.iter().filter(|it| it.is_up()).count();
+        let can_wait = working >= 2 && registered > LARGEST_EAGER_FLEET;
+        self.is_idle() || !(self.is_linked() || can_wait)
+    }
+
+    /// Whether sweeps have stopped coming, and no relay answers. It should then check in at once,
+    /// since by now the queriers will have given its store an extra path.
+    pub fn is_stranded(&self) -> bool {
+        self.is_idle && !self.uplinks.is_empty() && self.uplinks.iter().all(|it| it.is_failing())
     }
 }

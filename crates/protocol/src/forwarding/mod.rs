@@ -1,9 +1,9 @@
 //! Which queriers sweep for one question, and whose answer its caller gets.
 //!
-//! 1. Ask the leader. With none, wait briefly for one, and then sweep alone.
-//! 2. Ask again only when the last querier that was asked is lost, and never because it is slow.
-//!    Otherwise overload would start a second sweep, and a third.
-//! 3. Keep every attempt open, since a lost querier may only have frozen.
+//! 1. Ask the sweeper. With none, or if the call fails, wait briefly for another, and then sweep alone.
+//! 2. Ask each new sweeper, which has the question's sweep already. Never ask again because one is slow:
+//!    overload would then start a second sweep, and a third.
+//! 3. Keep every attempt open, since a sweeper that was replaced may only have frozen.
 //! 4. Take the first answer that stands, whatever its status. So nothing replaces a sound `suspect`.
 //! 5. An answer does not stand if a querier's trouble cost it time. It may still be given when no
 //!    better one is coming, but never to blame hosts.
@@ -12,17 +12,15 @@ use std::time::Duration;
 
 use tallyproof_sketch::Status;
 
-use crate::Time;
+use crate::{Time, succession::TAKEN_OVER_AFTER};
 
 /// Kept back from a forwarded question's time, for the reply to travel.
 pub const REPLY_TRAVEL: Duration = Duration::from_millis(100);
 /// A sweep with less time than this is seldom worth starting.
 pub const TIME_TO_ASK_AGAIN: Duration = Duration::from_millis(1000);
-/// A leader has been frozen for at least this long when it is found silent.
-pub const SILENCE_NOTICED: Duration = Duration::from_millis(400);
-/// How long a leader that has a successor gets to reply, or to say who has testified.
-const ONCE_REPLACED: Duration = Duration::from_millis(400);
-const MOST_LEADERS_ASKED: usize = 3;
+/// Enough for the second in line to take over.
+const SUCCESSOR_DUE: Duration = Duration::from_millis(800);
+const MOST_SWEEPERS_ASKED: usize = 4;
 
 /// One question, at the querier that took it. `Id` names queriers, `A` is an answer and `R` a refusal.
 ///
@@ -31,10 +29,8 @@ pub struct Forwarding<Id, A, R> {
     own: Id,
     times: Times,
     attempts: Vec<Attempt<Id>>,
-    /// Until when the next attempt waits for a leader.
-    election_ends: Option<Time>,
-    /// The latest answer that was cut short.
-    partial: Option<A>,
+    /// Until when the next attempt waits for a sweeper.
+    waits_until: Option<Time>,
     /// Whether some querier has refused it for now.
     was_busy: bool,
     /// The best reply so far.
@@ -49,24 +45,14 @@ pub struct Times {
     pub reply_by: Time,
 }
 
-/// What this querier knows of the leader.
-#[derive(Clone, Copy)]
-pub struct Lead<Id> {
-    pub leader: Option<Id>,
-    /// Until when a new one is worth waiting for.
-    pub successor_due: Time,
-}
-
 #[derive(Debug, PartialEq)]
 pub enum Step<Id, A, R> {
     /// Start the next attempt, and call [`Forwarding::next`] again.
     Ask {
         sweeper: Sweeper<Id>,
         within: Duration,
-        /// An answer that was cut short. Relays have seen who testified in it, and might now hide them.
-        partial: Option<A>,
     },
-    /// Call again at this time, or when an attempt or the leader has news.
+    /// Call again at this time, or when an attempt has ended or the sweeper has changed.
     WaitUntil(Time),
     Reply(Result<A, Refused<R>>),
 }
@@ -74,20 +60,19 @@ pub enum Step<Id, A, R> {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Sweeper<Id> {
     /// It may be this querier.
-    Leader(Id),
-    /// This querier, for lack of a leader.
+    Reigning(Id),
+    /// This querier, for lack of a sweeper.
     Alone,
 }
 
 /// How an attempt ended.
 pub enum Outcome<A, R> {
     Answered(A, Circumstances),
-    /// The leader gave way, with what it had so far.
-    CutShort(Option<(A, Circumstances)>),
     /// Another sweep would only add to the trouble.
     Busy(R),
     /// No querier would take this question.
     Invalid(R),
+    /// The call failed, or its querier is not the sweeper any more.
     Failed,
 }
 
@@ -104,7 +89,7 @@ pub struct Circumstances {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Refused<R> {
     BySweeper(R),
-    LeaderLost,
+    SweeperLost,
 }
 
 /// Of a reply, from least to most.
@@ -120,41 +105,24 @@ enum Worth {
 struct Attempt<Id> {
     sweeper: Sweeper<Id>,
     began: Time,
-    /// When its querier was found silent.
-    silent_at: Option<Time>,
-    /// When another leader was first seen.
+    /// When this querier first saw that it had no such sweeper any more.
     replaced_at: Option<Time>,
     is_open: bool,
 }
 
-impl<Id> Attempt<Id> {
-    /// When its querier counts as lost, if it ever will.
-    fn lost_at(&self) -> Option<Time> {
-        let replaced = self.replaced_at.map(|at| at + ONCE_REPLACED);
-        (!self.is_open).then_some(self.began).or(self.silent_at).or(replaced)
-    }
-}
-
-impl<Id: Copy + PartialEq, A: Clone, R> Forwarding<Id, A, R> {
+impl<Id: Copy + PartialEq, A, R> Forwarding<Id, A, R> {
     pub fn new(own: Id, times: Times) -> Self {
-        let reply = (Worth::Refusal, Err(Refused::LeaderLost));
-        Self {
-            own,
-            times,
-            attempts: Vec::new(),
-            election_ends: None,
-            partial: None,
-            was_busy: false,
-            reply,
-        }
+        let reply = (Worth::Refusal, Err(Refused::SweeperLost));
+        Self { own, times, attempts: Vec::new(), waits_until: None, was_busy: false, reply }
     }
 
-    pub fn next(&mut self, now: Time, lead: Lead<Id>) -> Step<Id, A, R> {
+    /// `reigning` is the sweeper, if one is in reach.
+    pub fn next(&mut self, now: Time, reigning: Option<Id>) -> Step<Id, A, R> {
         let Times { collect_until, reply_by, .. } = self.times;
         if self.reply.0 == Worth::Stands {
             return self.finish();
         }
-        if let Some(until) = self.awaits_last_attempt(now, lead.leader) {
+        if let Some(until) = self.awaits_last_attempt(now, reigning) {
             return Step::WaitUntil(until);
         }
         if !self.may_ask(now) {
@@ -165,26 +133,22 @@ impl<Id: Copy + PartialEq, A: Clone, R> Forwarding<Id, A, R> {
             };
         }
 
-        let last = self.attempts.last().map(|it| it.sweeper);
-        let limit = lead.successor_due.min(now + (collect_until - now) / 4);
-        let election_ends = *self.election_ends.get_or_insert(limit);
-        let sweeper = match lead.leader.map(Sweeper::Leader).filter(|&it| Some(it) != last) {
-            _ if self.attempts.len() == MOST_LEADERS_ASKED => Sweeper::Alone,
-            Some(leader) => leader,
-            None if now < election_ends => return Step::WaitUntil(election_ends),
-            None => Sweeper::Alone,
+        let last = self.attempts.last();
+        let is_new = |it: &Sweeper<Id>| last.is_none_or(|last| last.sweeper != *it);
+        // A querier that knows of no sweeper has already waited for a successor.
+        let patience = if reigning.is_some() { SUCCESSOR_DUE } else { Duration::ZERO };
+        let limit = collect_until.min(now + patience);
+        let waits_until = *self.waits_until.get_or_insert(limit);
+        let sweeper = match reigning.map(Sweeper::Reigning).filter(is_new) {
+            Some(sweeper) if self.attempts.len() < MOST_SWEEPERS_ASKED => sweeper,
+            _ if now < waits_until => return Step::WaitUntil(waits_until),
+            _ => Sweeper::Alone,
         };
-        self.election_ends = None;
-        let (silent_at, replaced_at) = (None, None);
-        self.attempts.push(Attempt { sweeper, began: now, silent_at, replaced_at, is_open: true });
+        self.waits_until = None;
+        self.attempts.push(Attempt { sweeper, began: now, replaced_at: None, is_open: true });
         let travel = if self.is_here(sweeper) { Duration::ZERO } else { REPLY_TRAVEL };
         let within = (collect_until - now).saturating_sub(travel);
-        Step::Ask { sweeper, within, partial: self.partial.clone() }
-    }
-
-    /// The querier of this attempt has stopped showing that it is alive.
-    pub fn fell_silent(&mut self, now: Time, attempt: usize) {
-        self.attempts[attempt].silent_at.get_or_insert(now);
+        Step::Ask { sweeper, within }
     }
 
     pub fn ended(&mut self, now: Time, attempt: usize, outcome: Outcome<A, R>) {
@@ -192,8 +156,7 @@ impl<Id: Copy + PartialEq, A: Clone, R> Forwarding<Id, A, R> {
         self.attempts[attempt].is_open = false;
         let (answer, worth) = match outcome {
             Outcome::Answered(answer, it) => (answer, self.judge(now, &self.attempts[attempt], it)),
-            Outcome::CutShort(Some((answer, it))) => (answer, it.worth_if_cut_short()),
-            Outcome::CutShort(None) | Outcome::Failed => return,
+            Outcome::Failed => return,
             Outcome::Busy(why) => {
                 self.was_busy = true;
                 return self.offer(Worth::Refusal, Err(Refused::BySweeper(why)));
@@ -202,12 +165,9 @@ impl<Id: Copy + PartialEq, A: Clone, R> Forwarding<Id, A, R> {
                 return self.offer(Worth::Stands, Err(Refused::BySweeper(why)));
             }
         };
-        if worth != Worth::Stands {
-            self.partial = Some(answer.clone());
-        }
         self.offer(
             worth,
-            if worth == Worth::Refusal { Err(Refused::LeaderLost) } else { Ok(answer) },
+            if worth == Worth::Refusal { Err(Refused::SweeperLost) } else { Ok(answer) },
         );
     }
 
@@ -219,8 +179,8 @@ impl<Id: Copy + PartialEq, A: Clone, R> Forwarding<Id, A, R> {
     }
 
     fn judge(&self, now: Time, attempt: &Attempt<Id>, answer: Circumstances) -> Worth {
-        let ran_for = |silent_at: Time| (silent_at - attempt.began).saturating_sub(SILENCE_NOTICED);
-        let froze = attempt.silent_at.is_some_and(|at| ran_for(at) < answer.took);
+        let ran_for = |until: Time| (until - attempt.began).saturating_sub(TAKEN_OVER_AFTER);
+        let froze = attempt.replaced_at.is_some_and(|at| ran_for(at) < answer.took);
         if froze || !answer.is_current {
             return answer.worth_if_cut_short();
         }
@@ -235,35 +195,38 @@ impl<Id: Copy + PartialEq, A: Clone, R> Forwarding<Id, A, R> {
     }
 
     /// When to look again, unless the querier that was last asked is lost or out of time.
-    fn awaits_last_attempt(&mut self, now: Time, leader: Option<Id>) -> Option<Time> {
+    fn awaits_last_attempt(&mut self, now: Time, reigning: Option<Id>) -> Option<Time> {
         let (is_here, reply_by) =
             (self.is_here(self.attempts.last()?.sweeper), self.times.reply_by);
         let last = self.attempts.last_mut()?;
+        let is_replaced = match (last.sweeper, reigning) {
+            (Sweeper::Alone, _) => false,
+            (Sweeper::Reigning(asked), Some(reigning)) => asked != reigning,
+            (_, None) => !is_here,
+        };
+        last.replaced_at = last.replaced_at.or(Some(now)).filter(|_| is_replaced);
+        (last.is_open && !is_replaced).then_some(())?;
+        // A querier's own sweep always ends.
         if is_here {
-            // A querier cannot lose itself, and its own sweep always ends.
-            return last.is_open.then(|| reply_by.max(now + REPLY_TRAVEL));
+            Some(reply_by.max(now + REPLY_TRAVEL))
+        } else {
+            (now < reply_by).then_some(reply_by)
         }
-        if leader.is_some_and(|it| Sweeper::Leader(it) != last.sweeper) {
-            last.replaced_at.get_or_insert(now);
-        }
-        Some(last.lost_at().map_or(reply_by, |at| at.min(reply_by))).filter(|&until| now < until)
     }
 
     fn may_ask(&self, now: Time) -> bool {
         let Some(last) = self.attempts.last() else { return true };
-        let needed = match self.partial {
-            Some(_) => TIME_TO_ASK_AGAIN,
-            None => TIME_TO_ASK_AGAIN.min(self.half_the_time()),
-        };
-        last.sweeper != Sweeper::Alone && !self.was_busy && now + needed <= self.times.collect_until
+        let has_answer = self.reply.0 > Worth::Refusal;
+        let needed = if has_answer { TIME_TO_ASK_AGAIN } else { Duration::ZERO };
+        last.sweeper != Sweeper::Alone && !self.was_busy && now + needed < self.times.collect_until
     }
 
     fn finish(&mut self) -> Step<Id, A, R> {
-        Step::Reply(std::mem::replace(&mut self.reply.1, Err(Refused::LeaderLost)))
+        Step::Reply(std::mem::replace(&mut self.reply.1, Err(Refused::SweeperLost)))
     }
 
     fn is_here(&self, sweeper: Sweeper<Id>) -> bool {
-        [Sweeper::Alone, Sweeper::Leader(self.own)].contains(&sweeper)
+        [Sweeper::Alone, Sweeper::Reigning(self.own)].contains(&sweeper)
     }
 
     fn half_the_time(&self) -> Duration {

@@ -7,14 +7,10 @@ use super::*;
 type Question = Forwarding<u8, (Status, usize), &'static str>;
 type Next = Step<u8, (Status, usize), &'static str>;
 
-const LOST: Next = Step::Reply(Err(Refused::LeaderLost));
+const LOST: Next = Step::Reply(Err(Refused::SweeperLost));
 
 fn at(ms: u64) -> Time {
     Duration::from_millis(ms).into()
-}
-
-fn led_by(leader: u8) -> Lead<u8> {
-    Lead { leader: Some(leader), successor_due: at(60_000) }
 }
 
 fn new_question() -> Question {
@@ -24,7 +20,7 @@ fn new_question() -> Question {
 /// It has been forwarded to querier 1.
 fn forwarded() -> Question {
     let mut question = new_question();
-    assert_asks(question.next(at(0), led_by(1)), Sweeper::Leader(1));
+    assert_asks(question.next(at(0), Some(1)), Sweeper::Reigning(1));
     question
 }
 
@@ -42,43 +38,39 @@ fn answer(question: &mut Question, now_ms: u64, attempt: usize, it: Circumstance
     question.ended(at(now_ms), attempt, Outcome::Answered((it.status, attempt), it));
 }
 
-/// Querier 1 was found silent at this time, and querier 2 has been asked.
+/// Querier 1 was replaced at this time, and querier 2 has been asked.
 fn asked_again_at(ms: u64) -> Question {
     let mut question = forwarded();
-    question.fell_silent(at(ms), 0);
-    assert_asks(question.next(at(ms), led_by(2)), Sweeper::Leader(2));
+    assert_asks(question.next(at(ms), Some(2)), Sweeper::Reigning(2));
     question
 }
 
 #[test]
-fn a_leader_that_is_slow_or_busy_gets_no_rival() {
+fn a_sweeper_that_is_slow_or_busy_gets_no_rival() {
     let mut question = forwarded();
-    assert_eq!(question.next(at(2900), led_by(1)), Step::WaitUntil(at(4750)));
-    assert_eq!(question.next(at(4750), led_by(1)), LOST);
+    assert_eq!(question.next(at(2900), Some(1)), Step::WaitUntil(at(4750)));
+    assert_eq!(question.next(at(4750), Some(1)), LOST);
     let mut question = forwarded();
     question.ended(at(10), 0, Outcome::Busy("full"));
-    assert_eq!(question.next(at(10), led_by(2)), Step::Reply(Err(Refused::BySweeper("full"))));
+    assert_eq!(question.next(at(10), Some(2)), Step::Reply(Err(Refused::BySweeper("full"))));
 }
 
 #[test]
-fn a_querier_waits_briefly_for_a_leader_and_then_sweeps_alone() {
-    for (due_ms, until_ms) in [(600, 600), (60_000, 1000)] {
-        let (mut question, lead) =
-            (new_question(), Lead { leader: None, successor_due: at(due_ms) });
-        assert_eq!(question.next(at(0), lead), Step::WaitUntil(at(until_ms)));
-        assert_asks(question.next(at(until_ms), lead), Sweeper::Alone);
-        answer(&mut question, 2000, 0, Circumstances { is_current: false, ..swept(Suspect, 900) });
-        assert_eq!(question.next(at(2000), lead), Step::Reply(Ok((Suspect, 0))));
-    }
-}
-
-#[test]
-fn a_leader_that_has_been_replaced_gets_a_moment_and_may_still_answer_first() {
+fn a_querier_sweeps_alone_if_it_has_no_sweeper_or_no_other_follows_one_that_fails() {
+    assert_asks(new_question().next(at(0), None), Sweeper::Alone);
     let mut question = forwarded();
-    assert_eq!(question.next(at(500), led_by(2)), Step::WaitUntil(at(900)));
-    assert_asks(question.next(at(900), led_by(2)), Sweeper::Leader(2));
-    answer(&mut question, 1500, 0, swept(Verified, 1500));
-    assert_eq!(question.next(at(1500), led_by(2)), Step::Reply(Ok((Verified, 0))));
+    question.ended(at(100), 0, Outcome::Failed);
+    assert_eq!(question.next(at(100), Some(1)), Step::WaitUntil(at(900)));
+    assert_asks(question.next(at(900), Some(1)), Sweeper::Alone);
+    answer(&mut question, 2000, 1, Circumstances { is_current: false, ..swept(Suspect, 900) });
+    assert_eq!(question.next(at(2000), Some(2)), Step::Reply(Ok((Suspect, 1))));
+}
+
+#[test]
+fn a_successor_is_asked_however_little_time_is_left() {
+    let mut question = asked_again_at(3800);
+    answer(&mut question, 3950, 1, swept(Verified, 3900));
+    assert_eq!(question.next(at(3950), Some(2)), Step::Reply(Ok((Verified, 1))));
 }
 
 #[test]
@@ -86,37 +78,18 @@ fn a_second_verified_does_not_replace_a_first_suspect_that_had_its_time() {
     let mut question = asked_again_at(2000);
     answer(&mut question, 2500, 0, swept(Suspect, 1400));
     answer(&mut question, 2500, 1, swept(Verified, 500));
-    assert_eq!(question.next(at(2500), led_by(2)), Step::Reply(Ok((Suspect, 0))));
+    assert_eq!(question.next(at(2500), Some(2)), Step::Reply(Ok((Suspect, 0))));
 }
 
 #[test]
-fn an_answer_that_a_handover_cut_short_is_passed_on_and_given_only_if_it_is_verified() {
+fn a_sweeper_that_froze_in_mid_sweep_blames_no_host_for_that() {
     for status in [Verified, Suspect, Incomplete] {
-        let cut_short = || Outcome::CutShort(Some(((status, 0), swept(status, 500))));
-        let mut question = forwarded();
-        question.ended(at(500), 0, cut_short());
-        let step = question.next(at(500), led_by(2));
-        assert!(matches!(step, Step::Ask { partial: Some(_), .. }), "{step:?}");
-        question.ended(at(510), 1, Outcome::Busy("full"));
-        let is_given = matches!(question.next(at(510), led_by(2)), Step::Reply(Ok(_)));
-        assert_eq!(is_given, status == Verified);
-
-        let mut question = forwarded();
-        question.ended(at(3500), 0, cut_short());
-        let expected = if status == Verified { Step::Reply(Ok((status, 0))) } else { LOST };
-        assert_eq!(question.next(at(3500), led_by(2)), expected);
-    }
-}
-
-#[test]
-fn a_leader_that_froze_in_mid_sweep_blames_no_host_for_that() {
-    for status in [Verified, Suspect, Incomplete] {
-        let mut question = forwarded();
-        question.fell_silent(at(3200), 0);
-        assert_eq!(question.next(at(3200), led_by(2)), Step::WaitUntil(at(4750)));
+        let mut question = asked_again_at(3200);
+        question.ended(at(3300), 1, Outcome::Busy("too late"));
+        assert_eq!(question.next(at(3300), Some(2)), Step::WaitUntil(at(4750)));
         answer(&mut question, 4000, 0, swept(status, 3900));
         let expected = if status == Verified { Step::Reply(Ok((status, 0))) } else { LOST };
-        assert_eq!(question.next(at(4000), led_by(2)), expected);
+        assert_eq!(question.next(at(4000), Some(2)), expected);
     }
 }
 
@@ -124,26 +97,26 @@ fn a_leader_that_froze_in_mid_sweep_blames_no_host_for_that() {
 fn a_whole_sweep_is_preferred_to_one_that_was_frozen_in_the_middle() {
     let mut question = asked_again_at(600);
     answer(&mut question, 1000, 0, swept(Verified, 1000));
-    assert_eq!(question.next(at(1000), led_by(2)), Step::WaitUntil(at(4750)));
+    assert_eq!(question.next(at(1000), Some(2)), Step::WaitUntil(at(4750)));
     answer(&mut question, 2400, 1, swept(Verified, 1800));
-    assert_eq!(question.next(at(2400), led_by(2)), Step::Reply(Ok((Verified, 1))));
+    assert_eq!(question.next(at(2400), Some(2)), Step::Reply(Ok((Verified, 1))));
 }
 
 #[test]
-fn the_answer_that_a_leader_froze_with_is_given_even_if_the_next_falls_silent_too() {
+fn the_answer_that_a_sweeper_froze_with_is_given_even_if_the_next_falls_silent_too() {
     let mut question = asked_again_at(2800);
-    question.fell_silent(at(3200), 1);
-    assert_eq!(question.next(at(3200), led_by(3)), Step::WaitUntil(at(4750)));
+    assert_asks(question.next(at(3200), Some(3)), Sweeper::Reigning(3));
+    assert_eq!(question.next(at(3200), Some(3)), Step::WaitUntil(at(4750)));
     answer(&mut question, 4500, 0, swept(Suspect, 1400));
-    assert_eq!(question.next(at(4500), led_by(3)), Step::Reply(Ok((Suspect, 0))));
+    assert_eq!(question.next(at(4500), Some(3)), Step::Reply(Ok((Suspect, 0))));
 }
 
-/// Whether a second attempt's answer is given, when the first leader is lost for good.
+/// Whether a second attempt's answer is given, when the first sweeper is lost for good.
 fn is_given(status: Status, began_ms: u64, ended_ms: u64) -> bool {
     let mut question = asked_again_at(began_ms);
     question.ended(at(began_ms), 0, Outcome::Failed);
     answer(&mut question, ended_ms, 1, swept(status, ended_ms - began_ms));
-    question.next(at(ended_ms), led_by(2)) == Step::Reply(Ok((status, 1)))
+    question.next(at(ended_ms), Some(2)) == Step::Reply(Ok((status, 1)))
 }
 
 #[test]
@@ -158,14 +131,7 @@ fn a_question_that_is_asked_again_too_late_blames_no_host_for_running_out_of_tim
 fn a_querier_that_was_frozen_until_its_time_was_up_blames_no_host() {
     let mut question = forwarded();
     answer(&mut question, 3900, 0, Circumstances { was_interrupted: true, ..swept(Suspect, 3900) });
-    assert_eq!(question.next(at(3900), led_by(1)), LOST);
-}
-
-/// The next leader needs 1.4 s to find that hosts are really down.
-#[test]
-#[should_panic(expected = "the outage was not reported")]
-fn a_question_is_answered_even_if_its_leader_is_lost_for_good_late_in_an_outage() {
-    assert!(is_given(Suspect, 2800, 4000), "the outage was not reported");
+    assert_eq!(question.next(at(4000), Some(1)), LOST);
 }
 
 proptest! {
@@ -173,16 +139,16 @@ proptest! {
     fn whatever_other_queriers_do_one_sweeps_at_a_time_and_the_reply_is_in_time(
         news in prop::collection::vec((0..700_u64, 0..8_u8, 0..4_usize), 0..20),
     ) {
-        let (mut question, mut now, mut lead) = (new_question(), at(0), led_by(1));
+        let (mut question, mut now, mut lead) = (new_question(), at(0), Some(1));
         let mut news = news.into_iter();
         loop {
             let until = match question.next(now, lead) {
                 Step::Reply(_) => break,
                 Step::WaitUntil(until) => until,
                 Step::Ask { within, .. } => {
-                    let is_live = |it: &&Attempt<_>| it.lost_at().is_none_or(|at| at > now);
+                    let is_live = |it: &&Attempt<_>| it.is_open && it.replaced_at.is_none();
                     prop_assert_eq!(question.attempts.iter().filter(is_live).count(), 1);
-                    prop_assert!(question.attempts.len() <= 4 && now + within <= at(4000));
+                    prop_assert!(question.attempts.len() <= 5 && now + within <= at(4000));
                     continue;
                 }
             };
@@ -193,8 +159,7 @@ proptest! {
             now = until.min(now + Duration::from_millis(gap_ms));
             let is_open = question.attempts.get(attempt).is_some_and(|it| it.is_open);
             match kind {
-                0 => lead.leader = Some(attempt as u8).filter(|&it| it > 0),
-                1 if is_open => question.fell_silent(now, attempt),
+                0 | 1 => lead = Some(attempt as u8).filter(|&it| it > 0),
                 2 if is_open => question.ended(now, attempt, Outcome::Failed),
                 3 if is_open => answer(&mut question, now.micros / 1000, attempt, swept(Suspect, gap_ms)),
                 _ => {}

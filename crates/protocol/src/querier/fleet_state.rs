@@ -1,8 +1,10 @@
 //! What the querier has learned about the fleet from earlier sweeps. None of it can change a count,
 //! and after a restart it is learned again within a sweep or two.
 
+mod lessons;
+
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
+    collections::{BTreeMap, HashMap},
     time::Duration,
 };
 
@@ -10,21 +12,27 @@ use serde::{Deserialize, Serialize};
 use tallyproof_registry::{AgentId, Registry, RelayId, StoreId};
 use tallyproof_sketch::Proof;
 
+pub use self::lessons::Lessons;
 use super::{
     Topology,
     blame::{ChangedPaths, CutOffStores, Droppers, Forgers, Strangers},
-    pace::Pace,
-    pings::{Pings, Shortfalls},
+    overload::Overload,
+    pace::Limits,
+    pings::Pings,
     runs::Runs,
-    sweep::{Absences, OpenSweep, Presence, Strain, next_round_trip},
+    sweep::{Absences, OpenSweep, Presence},
+    trouble::Trouble,
 };
 use crate::{
     Time,
+    timing::Estimate,
+    tuning::TUNING,
     wire::{Definitions, Hint, MovedStore, PartId, Readings, Route, Seats},
 };
 
-/// A check-in waits up to 15 s for its batch, and as long again for the leader's review.
-const RETURN_SAVED_WITHIN: Duration = Duration::from_secs(45);
+/// A check-in waits up to 15 s for its batch, and as long again for the sweeper's review. A host that has
+/// only knocked so far may lose several knocks in a row.
+const RETURN_SAVED_WITHIN: Duration = Duration::from_secs(125);
 
 /// A part's slow hosts are forgotten once none of its hosts has been overdue for this long.
 const SLOW_FOR: Duration = Duration::from_secs(600);
@@ -39,7 +47,7 @@ const SWEEPS_TO_TRUST: u8 = 10;
 pub struct FleetState {
     pub indicators: Hint,
     pub definitions: Definitions,
-    /// The ledger's latest term in which this querier has known a leader.
+    /// The latest epoch of a sweeper that this querier knows of.
     pub term: u32,
     pub last_heard: LastHeard,
     /// When the sweep behind `last_heard` began, if it was this querier's own. Its date may be wrong.
@@ -50,6 +58,8 @@ pub struct FleetState {
     swept_at: Option<Time>,
     /// How many have been accounted for since this querier was last out of touch.
     sweeps: u8,
+    /// Until when it counts that a sweep had many slow hosts.
+    wary_until: Time,
     pub absences: Absences,
     pub runs: Runs,
     /// The hosts that the latest sweep heard in spite of a notice. The next sweep waits for
@@ -57,15 +67,9 @@ pub struct FleetState {
     pub back_on: Vec<AgentId>,
     /// The stores that the latest sweep did not hear, and how many hosts each should have running.
     pub unheard_stores: Vec<(StoreId, u32)>,
-    /// Those of them that are worth a trial, if they have lost a route.
-    pub doubted_stores: Vec<(StoreId, u32)>,
     /// How many hosts the latest sweep did not hear.
     pub unheard_hosts: u32,
-    /// Whether a lone question's answer has been spoiled since the last sound sweep.
-    pub fails_alone: bool,
-    /// Until then, many hosts are known to be behind a queue, since they have replied after an answer that lacked them.
-    pub queued_until: Time,
-    /// Whether the latest sweep heard nobody. Primaries are then not to blame, and only scouts are probed.
+    /// Whether the latest sweep heard nobody. Primaries are then not to blame, and no other relay checks on them.
     pub was_dark: bool,
     /// Whether that sweep ended after this querier began to watch the fleet.
     pub is_current: bool,
@@ -73,31 +77,37 @@ pub struct FleetState {
     pub waited_for: HashMap<StoreId, u64>,
     pub quarantined: BTreeMap<RelayId, Proof>,
     parts: HashMap<PartId, Learned>,
-    pub pace: Pace,
+    /// What a part starts from.
+    unknown: Learned,
+    pub limits: Limits,
+    pub overload: Overload,
     pub droppers: Droppers,
     pub changed_paths: ChangedPaths,
     pub forgers: Forgers,
     pub strangers: Strangers,
     pub cut_off_stores: CutOffStores,
     pub pings: Pings,
-    pub shortfalls: Shortfalls,
+    pub trouble: Trouble,
 }
 
 /// What one part's flows pass on to the next.
-#[derive(Clone, Copy)]
 pub struct Learned {
-    pub round_trip: Option<Duration>,
+    /// From an order until half of its hosts have been heard.
+    pub trips: Estimate,
     /// The hosts that the latest sweep did not hear, and those that the one before did not either.
     missed: Seats,
     pub resting: Seats,
-    /// The hosts that were heard only after the usual wait for them, and after an outage's too.
-    slow: Lately,
+    /// The hosts that were heard only after the short patience, and after the long one.
+    pub slow: Lately,
     pub very_slow: Lately,
     pub readings: Readings,
-    /// How many times the next relay has become the primary.
-    moves: usize,
+    /// The relay that has outdone the first primary. So one that is dead or hostile costs the part time in
+    /// only one sweep.
+    pub primary: Option<RelayId>,
     /// Until when it counts that a sweep lost the whole part.
     lossy_until: Time,
+    /// And that it has sent replies which were later than losses explain.
+    pub late_until: Time,
 }
 
 /// Hosts of a part, and until when they count.
@@ -120,9 +130,22 @@ impl Lately {
 impl Default for Learned {
     /// A host that has never been heard is waited for in one sweep only.
     fn default() -> Self {
-        let (round_trip, resting, readings, moves, lossy_until) = Default::default();
+        let (trips, resting, readings, primary, lossy_until, late_until) = Default::default();
         let (missed, (slow, very_slow)) = ((0..=u8::MAX).collect(), Default::default());
-        Self { round_trip, missed, resting, slow, very_slow, readings, moves, lossy_until }
+        Self { trips, missed, resting, slow, very_slow, readings, primary, lossy_until, late_until }
+    }
+}
+
+impl Learned {
+    /// Takes hosts whose receipts were overdue. Being prompt does not clear that, or a relay could
+    /// let them through for every sweep but the one that matters.
+    pub fn note_slow(&mut self, now: Time, seats: Seats, is_very_late: bool) {
+        if !seats.is_empty() {
+            self.slow.add(now, seats);
+            if is_very_late {
+                self.very_slow.add(now, seats);
+            }
+        }
     }
 }
 
@@ -164,47 +187,26 @@ impl LastHeard {
 }
 
 impl FleetState {
-    pub fn learned(&self, part: PartId) -> Learned {
-        self.parts.get(&part).copied().unwrap_or_default()
+    pub fn learned(&self, part: PartId) -> &Learned {
+        self.parts.get(&part).unwrap_or(&self.unknown)
     }
 
-    /// Which of its relays gets a part's first round, counting round and round. A relay keeps that
-    /// until it fails, so one that is dead or hostile costs the part time in only one sweep.
-    pub fn primary(&self, part: PartId) -> usize {
-        part.store.index() + self.learned(part).moves
-    }
-
-    /// Takes the seats of new receipts, and the time to the part's median host if they include it.
-    pub fn hear(
-        &mut self,
-        now: Time,
-        part: PartId,
-        seats: Seats,
-        median: Option<Duration>,
-        readings: Readings,
-    ) {
+    /// Takes the seats of new receipts.
+    pub fn hear(&mut self, now: Time, part: PartId, seats: Seats) -> &mut Learned {
+        (self.heard_at, self.was_dark) = (now, false);
+        self.pings.end_silence();
         let learned = self.parts.entry(part).or_default();
         learned.missed -= seats;
         learned.resting -= seats;
-        if let Some(sample) = median {
-            learned.round_trip =
-                Some(next_round_trip(learned.round_trip.unwrap_or(sample), sample));
-            learned.readings = readings;
-        }
-        (self.heard_at, self.was_dark) = (now, false);
-        self.pings.end_silence();
+        learned
     }
 
-    /// Takes hosts whose receipts were overdue. Being prompt does not clear that, or a relay could
-    /// let them through for every sweep but the one that matters.
-    pub fn note_slow(&mut self, now: Time, part: PartId, seats: Seats, is_very_late: bool) {
-        if !seats.is_empty() {
-            let learned = self.parts.entry(part).or_default();
-            learned.slow.add(now, seats);
-            if is_very_late {
-                learned.very_slow.add(now, seats);
-            }
-        }
+    pub fn note_late(&mut self, now: Time, part: PartId) {
+        self.parts.entry(part).or_default().late_until = now + TUNING.sweep_lifetime;
+    }
+
+    pub fn is_wary(&self, now: Time) -> bool {
+        now < self.wary_until
     }
 
     fn is_out_of_touch(&self, now: Time) -> bool {
@@ -223,29 +225,19 @@ impl FleetState {
         let works = |route: &&Route| self.is_open(route) && self.pings.is_in_reach(route[0]);
         let (all, learned) = (topology.routes(part), self.learned(topology.parts[part].id));
         self.is_new(now)
-            || learned.moves > 0
+            || learned.primary.is_some()
             || now < learned.lossy_until
             || all.iter().filter(works).count() * 2 < all.len()
     }
 
-    /// Whether one of the part's routes starts at a relay that answers no pings.
-    pub fn has_lost_a_route(&self, topology: &Topology, part: usize) -> bool {
-        topology.routes(part).iter().any(|it| self.is_open(it) && !self.pings.is_in_reach(it[0]))
-    }
-
-    /// Whether it is too soon to tell, or several stores have some. No one stolen agent can
-    /// arrange that.
-    pub fn may_have_slow_hosts(&self, now: Time) -> bool {
-        let slow = self.parts.iter().filter(|it| now < it.1.slow.until);
-        self.sweeps < SWEEPS_TO_TRUST || BTreeSet::from_iter(slow.map(|it| it.0.store)).len() > 1
-    }
-
-    /// The hosts of a part that a sweep should wait for in full.
-    pub fn slow(&self, now: Time, learned: &Learned) -> Seats {
+    /// How late a host may be that is not known to be slow.
+    pub fn patience(&self, now: Time) -> Duration {
         if self.is_out_of_touch(now) {
-            (0..=u8::MAX).collect()
+            TUNING.long_patience
+        } else if self.sweeps < SWEEPS_TO_TRUST || self.is_wary(now) {
+            TUNING.wary_patience
         } else {
-            learned.slow.at(now) - learned.resting
+            TUNING.short_patience
         }
     }
 
@@ -253,6 +245,7 @@ impl FleetState {
     pub fn expect(&mut self, now: Time, topology: &Topology, agent: AgentId) {
         let Some(place) = topology.place(agent) else { return };
         let learned = self.parts.entry(topology.parts[place.part as usize].id).or_default();
+
         learned.missed -= Seats::only(place.seat);
         learned.resting -= Seats::only(place.seat);
         if self.absences.away.binary_search(&agent).is_ok() {
@@ -267,15 +260,16 @@ impl FleetState {
         self.absences.returned.retain(|_, at| now - *at < RETURN_SAVED_WITHIN.min(period));
     }
 
-    /// The stores that have been moved, and are unheard. If there are too many, they take turns.
+    /// The stores that have been moved or have extra paths, and are unheard. If there are too many, they take turns.
     pub fn moved_stores(&self, registry: &Registry, turn: u32) -> Vec<MovedStore> {
         let has_moved = |&store: &StoreId| {
             registry.shunned.range((store, RelayId(0))..).next().is_some_and(|it| it.0 == store)
+                || registry.paths_of(store) != registry.stores[store.index()].relays
         };
         let all = Vec::from_iter(self.unheard_stores.iter().map(|it| it.0).filter(has_moved));
         let turn = turn as usize % all.len().div_ceil(MovedStore::AT_ONCE).max(1);
         let stores = all.into_iter().skip(turn * MovedStore::AT_ONCE).take(MovedStore::AT_ONCE);
-        let relays = |store: StoreId| registry.stores[store.index()].relays.iter().copied();
+        let relays = |store: StoreId| registry.paths_of(store).into_iter();
         stores.map(|store| MovedStore::new(store, relays(store))).collect()
     }
 
@@ -288,38 +282,31 @@ impl FleetState {
     }
 
     /// Learns from a sweep that has stopped waiting for receipts.
-    pub fn account(&mut self, sweep: &OpenSweep) {
+    pub fn account(&mut self, now: Time, sweep: &OpenSweep) {
         let (receipts, topology) = (&sweep.receipts, &sweep.receipts.topology);
         let sweeps = if self.is_out_of_touch(sweep.started_at) { 0 } else { self.sweeps };
         self.sweeps = sweeps.saturating_add(1);
         self.swept_at = self.swept_at.max(Some(sweep.started_at));
-        let before = std::mem::replace(&mut self.unheard_stores, receipts.unheard_stores());
-        // No lost route makes the whole fleet late. And a busy one often misses a store once, by chance.
-        let is_lost = |it: &&(StoreId, u32)| {
-            sweep.strain == Strain::None
-                && (!sweep.leaves_no_room(&self.pace) || before.iter().any(|old| old.0 == it.0))
-        };
-        self.doubted_stores = self.unheard_stores.iter().filter(is_lost).copied().collect();
+        self.unheard_stores = receipts.unheard_stores();
         self.unheard_hosts = receipts.counts().unheard;
         self.was_dark = sweep.is_silent();
         self.is_current = true;
         self.back_on = sweep.back_on();
         if let Some(queue) = sweep.queue() {
-            let size = (topology.hosts.len(), sweep.queries.len());
-            self.pace.update(size, sweep.spread, (queue, sweep.late_share()));
+            self.limits.follow_queue(now, sweep.size(), queue);
         }
-        // Sweeps that were open together saw the same failure, which changes the primary once.
-        for (part, primary) in sweep.failed_primaries() {
-            let has_moved = self.primary(part) != primary;
-            self.parts.entry(part).or_default().moves += usize::from(!has_moved);
+        for (part, relay) in sweep.better_primaries() {
+            self.parts.entry(part).or_default().primary = Some(relay);
         }
         for part in sweep.lost_parts() {
             self.parts.entry(part).or_default().lossy_until = sweep.started_at + SLOW_FOR;
         }
-        // Hosts that are only queued must be waited for next time, or sweeps would come faster still.
-        if sweep.strain < Strain::Overloaded {
-            let unheard = (0..topology.parts.len()).map(|it| receipts.seats(it, Presence::Unheard));
-            self.miss(topology, unheard);
+        // A fleet that is stuck behind a queue must be waited for next time, or sweeps would come faster still.
+        if !sweep.is_crowded(self) || !sweep.lacks_most() {
+            self.miss(
+                topology,
+                (0..topology.parts.len()).map(|it| receipts.seats(it, Presence::Unheard)),
+            );
         }
         if self.own_sweep <= Some(sweep.started_at) {
             self.own_sweep = Some(sweep.started_at);
@@ -330,13 +317,17 @@ impl FleetState {
         }
     }
 
-    /// Takes hosts whose receipts came late off the silent list, unless a later sweep has replaced
-    /// the list.
+    /// Takes hosts and stores whose receipts came late off the silent lists, unless a later sweep has
+    /// replaced those.
     pub fn note_late_receipts(&mut self, sweep: &OpenSweep, bypassed: Vec<AgentId>) {
+        if sweep.had_many_slow_hosts() {
+            self.wary_until = sweep.started_at + SLOW_FOR;
+        }
         let earlier = std::mem::take(&mut self.last_heard.bypassed);
         let sweeps = |agent| (agent, earlier.get(&agent).map_or(1, |it| it.saturating_add(1)));
         self.last_heard.bypassed = bypassed.into_iter().map(sweeps).collect();
         if self.own_sweep == Some(sweep.started_at) {
+            self.unheard_stores = sweep.receipts.unheard_stores();
             self.runs.learn(sweep.signed.sweep.began_s(), &sweep.receipts);
             self.last_heard
                 .silent

@@ -65,20 +65,23 @@ impl Querier {
         self.fleet.is_current
     }
 
-    pub fn health(&self) -> Health {
-        let registry = &self.topology.registry;
+    pub fn named_relays(&self) -> Vec<NamedRelay> {
         let Accusations { proofs, forgers, suspected } =
             Accusations::new(&self.topology, &self.fleet, &[]);
+        NamedRelay::list(&self.topology.registry, proofs, &forgers, &suspected)
+    }
+
+    pub fn health(&self) -> Health {
+        let registry = &self.topology.registry;
         let stores =
             self.fleet.unheard_stores.iter().filter_map(|(it, _)| registry.stores.get(it.index()));
         let flow = |(store, parts): (_, std::ops::Range<usize>)| {
             let parts = Vec::from_iter(
                 self.topology.parts[parts].iter().map(|it| self.fleet.learned(it.id)),
             );
-            let Learned { round_trip, readings, .. } =
-                *parts.iter().max_by_key(|it| it.round_trip)?;
+            let Learned { trips, readings, .. } = parts.iter().max_by_key(|it| it.trips.trip())?;
             let flow = FlowHealth {
-                round_trip: round_trip?,
+                round_trip: trips.trip()?,
                 waited_for: self.fleet.waited_for.get(&store).copied().unwrap_or(0),
                 lan_hosts: parts.iter().map(|it| u32::from(it.readings.over_lan)).sum(),
                 loss: f64::from(readings.loss_percent.min(100)) / 100.0,
@@ -93,14 +96,14 @@ impl Querier {
             is_current: self.fleet.is_current,
             flows: self.topology.stores().filter_map(flow).collect(),
             unheard_stores: stores.map(|store| store.name.clone()).collect(),
-            named_relays: NamedRelay::list(registry, proofs, &forgers, &suspected),
+            named_relays: self.named_relays(),
         }
     }
 
     pub fn load(&self) -> Load {
         Load {
-            sweep_time: self.schedule.sweep_time(),
-            hosts_per_s: self.fleet.pace.hosts_per_s,
+            sweep_time: self.sweep_time(),
+            hosts_per_s: self.pace().hosts_per_s,
             sweeps_started: self.next_serial.number,
             open_sweeps: self.sweeps.len(),
             waiting_questions: self.queue.len(),

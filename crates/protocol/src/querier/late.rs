@@ -51,8 +51,7 @@ impl Listener {
             (part, unheard | receipts.seats(part, Presence::Away))
         };
         let unheard = (0..scope.seats.len()).map(listed).filter(|it| !it.1.is_empty()).collect();
-        let callers = 0..query.request.callers.len() as u8;
-        let answers = callers.map(|caller| query.query.answer_id(caller)).collect();
+        let answers = query.callers().map(|caller| query.query.answer_id(caller)).collect();
         Self { answers, index: query.index, scope, unheard }
     }
 
@@ -101,7 +100,7 @@ impl OpenSweep {
     pub(super) fn close_records(&mut self, now: Time) -> Vec<Event> {
         let is_time = self.listens_until() <= now;
         // A querier that wakes so late has been frozen, and its socket may have overflowed.
-        let was_awake = !self.is_cut_short && now - self.listens_until() < TUNING.longest_outage;
+        let was_awake = !self.is_cut_short && now - self.listens_until() < TUNING.long_patience;
         let receipts = &*self.receipts;
         let done = self.listeners.extract_if(.., |it| is_time || it.has_heard_all(receipts));
         let close = |it: Listener| {

@@ -10,6 +10,7 @@ mod coverage;
 mod fleet_state;
 mod health;
 mod late;
+mod overload;
 mod pace;
 mod paths;
 mod pings;
@@ -19,13 +20,15 @@ mod runs;
 mod schedule;
 mod scope;
 mod sweep;
+mod takeover;
 mod topology;
+mod trouble;
 
 use std::{collections::VecDeque, net::SocketAddr, sync::Arc, time::Duration};
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tallyproof_registry::{AgentId, Bytes, QuerierId, Registry, RelayId};
-use tallyproof_sketch::{AskOptions, Proof, Serial, Statement, WaitedFor};
+use tallyproof_sketch::{AskOptions, Obstacle, Proof, Serial, Statement, WaitedFor};
 
 use self::{
     blame::Accusations,
@@ -34,8 +37,8 @@ use self::{
     paths::Paths,
     pings::Pings,
     queue::{Queue, Request},
-    schedule::Schedule,
     sweep::OpenSweep,
+    takeover::Takeover,
 };
 pub use self::{
     blame::{EarlierMatches, Strangers},
@@ -46,10 +49,10 @@ pub use self::{
     late::Late,
     pace::Pace,
     paths::PathState,
-    pings::{Gaps, ReachDoubt},
     progress::Progress,
     queue::Ticket,
     scope::{Scope, Scoping, TooCostly},
+    takeover::{Claim, Copies, Reach},
     topology::Topology,
 };
 use crate::{
@@ -70,7 +73,8 @@ pub struct Querier {
     /// The sweeps that are over, but still listen for late hosts.
     closed: Vec<OpenSweep>,
     next_serial: Serial,
-    schedule: Schedule,
+    /// When the latest sweep began.
+    started_at: Time,
     fleet: FleetState,
     earlier: EarlierMatches,
     paths: Paths,
@@ -79,6 +83,7 @@ pub struct Querier {
     idle_sweep: Option<(Time, (Time, u64))>,
     /// The same for a querier that is not watching, but whose last sweeps heard nobody.
     recheck: Option<(Time, (Time, u64))>,
+    takeover: Takeover,
     events: VecDeque<Event>,
     cores: Cores,
     rng: StdRng,
@@ -109,7 +114,7 @@ impl Querier {
         fleet.pings = Pings::new(&seed);
         Self {
             next_serial: Serial { querier: id, boot: Bytes(rng.random()), number: 0 },
-            schedule: Schedule::default(),
+            started_at: Time::default(),
             next_ticket: Ticket(rng.random::<u32>().into()),
             topology,
             queue: Queue::default(),
@@ -122,6 +127,7 @@ impl Querier {
             )),
             idle_sweep: None,
             recheck: None,
+            takeover: Takeover::default(),
             events: VecDeque::new(),
             cores: Cores::default(),
             rng,
@@ -197,13 +203,20 @@ impl Querier {
         if !Sweep::can_carry(&[&prompt]) {
             return Err(Overloaded);
         }
-        let (ticket, deadline) = (self.next_ticket, now + budget.min(TUNING.sweep_lifetime));
+        // A check's time is cut when it leaves the queue.
+        let budget =
+            if prompt.check.is_some() { budget } else { budget.min(TUNING.sweep_lifetime) };
+        let (ticket, deadline) = (self.next_ticket, now + budget);
         self.next_ticket.0 += 1;
+        let came_alone = self.queue.len() == 0 && self.has_no_caller();
         push(
             &mut self.queue,
             Request {
                 callers: vec![(ticket, unix_ms)],
                 prompt,
+                is_narrow: (1..scope.seats.len() / 2)
+                    .contains(&scope.seats.iter().filter(|it| !it.is_empty()).count()),
+                came_alone,
                 scope: scope.into(),
                 asked_at: now,
                 unix_ms,
@@ -211,19 +224,6 @@ impl Querier {
             },
         );
         Ok(ticket)
-    }
-
-    /// Answers the open questions with what has arrived so far, and refuses the queued questions.
-    pub fn cut_short(&mut self, now: Time) {
-        self.events.extend(self.queue.take_all().map(Event::Refused));
-        self.sweeps.iter_mut().for_each(|sweep| sweep.is_cut_short = true);
-        for query in self.sweeps.iter_mut().flat_map(|sweep| &mut sweep.queries) {
-            query.request.deadline = query.request.deadline.min(now);
-        }
-    }
-
-    pub fn poll(&mut self) -> Option<Event> {
-        self.events.pop_front()
     }
 
     /// Turns idle sweeps on or off. One querier should run them, so that unheard stores are noticed
@@ -235,23 +235,27 @@ impl Querier {
             self.fleet.droppers = Default::default();
         }
         self.fleet.is_current &= is_watching && self.idle_sweep.is_some();
-        let due = self.idle_sweep.map_or(now + TUNING.longest_outage, |(due, _)| due);
+        let due = self.idle_sweep.map_or(now + TUNING.long_patience, |(due, _)| due);
         self.idle_sweep = is_watching.then_some((due, (now, unix_ms)));
         let due = self.recheck.map_or(now + schedule::RECHECK_EVERY, |(due, _)| due);
         self.recheck =
             (!is_watching && self.fleet.pings.is_deaf()).then_some((due, (now, unix_ms)));
     }
 
-    /// Later sweeps carry the ledger's term, by which relays tell them from recordings.
+    /// Later sweeps carry the sweeper's epoch, by which relays tell them from recordings.
     pub fn set_term(&mut self, term: u64) {
         self.fleet.term = self.fleet.term.max(term.try_into().unwrap_or(u32::MAX));
     }
 
-    /// Tells relays to fetch this version of the registry, ahead of [`Self::set_topology`].
+    /// Tells relays to fetch this version of the registry, ahead of [`Self::set_topology`]. Those that
+    /// their parents may not tell are told directly.
     pub fn announce(&self, registry_version: u32, out: &mut Outbox) {
         let message = Down::Announcement(Announcement::new(&self.topology.key, registry_version));
-        for (id, relay) in self.topology.registry.serving().filter(|(_, it)| it.parents.is_empty())
-        {
+        let is_untold = |parents: &[RelayId]| {
+            let answering = parents.iter().filter(|&&it| !self.fleet.pings.is_silent(it));
+            answering.count() * 2 <= parents.len()
+        };
+        for (id, relay) in self.topology.registry.serving().filter(|it| is_untold(&it.1.parents)) {
             let Some(key) = self.topology.relay_key(id) else { continue };
             out.write(relay.address, 2 * TUNING.copies, |buffer| {
                 key.write(
@@ -268,6 +272,10 @@ impl Querier {
     /// Sweeps in progress finish under the version that they began with.
     pub fn set_topology(&mut self, topology: Arc<Topology>) {
         self.expect_registry(&topology.registry);
+        // Hosts that have long had no sweep all check in, so they get one by the new paths at once.
+        if !topology.registry.extra_paths.is_subset(&self.topology.registry.extra_paths) {
+            self.idle_sweep.iter_mut().for_each(|(due, _)| *due = self.started_at);
+        }
         self.topology = topology;
     }
 
@@ -324,16 +332,10 @@ impl Querier {
         returned.keys().copied().filter(|it| away.binary_search(it).is_ok()).collect()
     }
 
-    /// Takes the leader's [`Self::returns`], so that a trial or a new leader expects those hosts too.
+    /// Takes the sweeper's [`Self::returns`], so that a new sweeper expects those hosts too.
     pub fn learn_returns(&mut self, now: Time, agents: &[AgentId]) {
         self.fleet.forget_returns(now, &self.topology);
         agents.iter().for_each(|&agent| self.expect(now, agent));
-    }
-
-    /// How many away hosts have checked in within this time, and have yet to be heard.
-    pub fn unheard_returns(&self, now: Time, within: Duration) -> u32 {
-        let recent = self.fleet.absences.returned.iter().filter(|it| now - *it.1 <= within);
-        recent.filter(|it| self.fleet.last_heard.silent.contains_key(it.0)).count() as u32
     }
 
     /// The hosts that have for long been neither heard nor checked in, in order of ID. Later sweeps
@@ -385,34 +387,39 @@ impl Querier {
     /// Returns false once it is over.
     fn advance(&mut self, now: Time, sweep: &mut OpenSweep, out: &mut Outbox) -> bool {
         let known = sweep.reports.proofs.len();
+        sweep.note_freeze(now);
+        sweep.uncopied_since = self.uncopied_since();
         sweep.check_replies(now, &mut self.fleet, &self.cores);
         self.fleet.forgers.update(now, std::mem::take(&mut sweep.reports.forgeries));
         self.fleet.strangers.take_from(&mut sweep.reports.strangers);
-        sweep.tick(now, (&self.fleet, &self.sweeps), (&mut self.rng, &self.cores), out);
+        sweep.tick(now, &self.fleet, &mut self.rng, &self.cores, out);
         self.paths.call_those_down(sweep, out);
         sweep.ask_directly(now, &mut self.paths, &mut self.rng, out);
+        sweep.seek_texts(now, (&self.fleet, &mut self.paths), &mut self.rng, out);
         self.events.extend(sweep.reports.proofs[known..].iter().cloned().map(Event::Proven));
-        if sweep.shortfall.is_some() {
-            self.fleet.shortfalls.note_trouble(now);
+        if sweep.is_overdue(now) && !sweep.is_crowded(&self.fleet) {
+            self.fleet.trouble.note(now);
         }
         if sweep.awaited().is_empty() && !std::mem::replace(&mut sweep.is_accounted, true) {
-            self.fleet.account(sweep);
+            self.fleet.account(now, sweep);
         }
+        let mut given = 0;
         for index in 0..sweep.queries.len() {
             if !sweep.queries[index].is_answered
-                && let Some(waited_for) = sweep.ended_wait(now, index)
+                && let Some(waited_for) = sweep.answer_due(now, index, given)
             {
                 self.answer(now, sweep, index, waited_for);
+                given += 1;
             }
         }
-        sweep.shortfall.take_if(|_| sweep.queries.iter().all(|it| it.is_answered));
-        self.schedule.follow(now, sweep, &mut self.fleet.pace);
+        sweep.weigh_load(now, &mut self.fleet);
         self.events.extend(sweep.close_records(now));
         if !sweep.is_over(now) {
             return true;
         }
         self.fleet.changed_paths.date(now);
-        self.fleet.droppers.update(now, sweep, &self.fleet.quarantined, &self.fleet.changed_paths);
+        let FleetState { droppers, quarantined, changed_paths, pings, .. } = &mut self.fleet;
+        droppers.update(now, sweep, quarantined, changed_paths, pings);
         self.fleet.note_late_receipts(sweep, sweep.end_direct(now, &mut self.paths));
         let back_on = sweep.back_on();
         self.events
@@ -422,12 +429,10 @@ impl Querier {
 
     fn answer(&mut self, now: Time, sweep: &mut OpenSweep, index: usize, waited_for: WaitedFor) {
         sweep.queries[index].is_answered = true;
-        let (topology, unheard) = (&sweep.receipts.topology, sweep.receipts.counts().unheard);
-        let is_calm = !self.fleet.pace.is_behind() && !sweep.queries[index].is_trial();
+        if !sweep.lacks_many() {
+            self.fleet.trouble.note_sound(now, sweep.started_at);
+        }
         if sweep.queries[index].request.callers.is_empty() {
-            if !pings::weigh(topology, unheard, 0).1 {
-                self.fleet.shortfalls.note_sound(now, sweep.started_at, is_calm);
-            }
             return;
         }
         // Relays could stall another query, and hide from this query the matches that the stalled
@@ -437,44 +442,29 @@ impl Querier {
                 self.earlier.remember_open(open, Vec::new(), receipts);
             }
         }
-        let (query, topology) = (&sweep.queries[index], &sweep.receipts.topology);
-        let complete =
-            sweep.is_complete(now, index) && sweep.direct.is_complete(query, &sweep.receipts);
+        let query = &sweep.queries[index];
+        let complete = sweep.is_complete(now, query);
         let (asked, sampled) = query.result(now, &sweep.receipts, complete);
         let withheld = sampled.withheld();
         let mut collected =
             Collected::new(asked, sampled, Arc::clone(&sweep.receipts), self.earlier.clone());
         (collected.complete, collected.was_interrupted) = (complete, sweep.is_cut_short);
-        collected.waited_for = waited_for;
+        (collected.waited_for, collected.is_quiet) = (waited_for, query.is_quiet());
         collected.direct_path = sweep.direct.account(now, query, &sweep.receipts, &self.paths);
-        let unsigned = if complete { withheld.len() } else { query.unsigned_matches() };
         // The hosts that have filled the direct path's bound count, wherever they are.
         let is_spared =
             |&part: &usize| !query.waits_for(part) && collected.direct_path.left_out == 0;
         collected.parts_not_awaited = sweep.awaited().iter().copied().filter(is_spared).collect();
         let in_part = |&part: &usize| sweep.receipts.counts_in(part..part + 1).unheard;
         let not_awaited: u32 = collected.parts_not_awaited.iter().map(in_part).sum();
-        (collected.lacking, collected.is_poor) =
-            pings::weigh(topology, unheard - not_awaited, unsigned);
-        let (top_relays, stores) = (self.lost_top_relays(), sweep.receipts.unheard_stores().len());
-        collected.gaps = Gaps { top_relays, stores };
-        collected.is_poor |=
-            top_relays > 0 && (unsigned > 0 || sweep.awaited().is_empty() && stores > 0);
         let slowest_store = sweep.slowest_store(query);
-        let (lacks_hosts, lacks_witnesses) = collected.spoilers();
-        sweep.meets_backlog |= self.has_backlog(sweep);
-        let is_refused = sweep.judge(now, (index, lacks_hosts, lacks_witnesses), &mut self.fleet);
+        let is_spoiled = collected.is_spoiled(not_awaited);
+        collected.obstacle = blame::find_obstacle(sweep, &query.request.scope, &self.fleet);
+        let is_refused = sweep.judge(now, index, is_spoiled, &mut self.fleet)
+            && !matches!(collected.obstacle, Some(Obstacle::TopRelaysDown | Obstacle::RelaysDown));
         let topology = &sweep.receipts.topology;
-        let is_spoiled = lacks_hosts || lacks_witnesses;
-        let is_excused = sweep.excuses((is_spoiled, is_refused), &self.fleet.pace);
-        match collected.is_poor {
-            true if is_excused && is_spoiled => {}
-            // Or one doubt would last as long as the load.
-            true if is_excused => self.fleet.shortfalls.note_sound(now, sweep.started_at, false),
-            true => self.fleet.shortfalls.note_poor(now, collected.lacking),
-            // The hosts that it did not wait for may never come.
-            false if pings::weigh(topology, unheard, 0).1 => {}
-            false => self.fleet.shortfalls.note_sound(now, sweep.started_at, is_calm),
+        if is_spoiled && !is_refused {
+            self.fleet.trouble.note(now);
         }
         self.fleet.droppers.clear(now, sweep);
         (collected.proofs, collected.suspected_forgers, collected.suspected_relays) =
@@ -494,7 +484,7 @@ impl Querier {
                 &collected.parts_not_awaited,
             ));
         }
-        for (caller, &(ticket, asked_ms)) in (0..).zip(&sweep.queries[index].request.callers) {
+        for (caller, &(ticket, asked_ms)) in query.callers().zip(&query.request.callers) {
             self.events.push_back(match is_refused {
                 true => Event::Refused(ticket),
                 false => Event::Collected(ticket, Box::new(collected.for_caller(caller, asked_ms))),
@@ -509,11 +499,10 @@ impl Querier {
         let sweep =
             self.sweeps.iter_mut().chain(&mut self.closed).find(|it| it.signed.id() == id)?;
         if sweep.seen.contains(&(top, frame.mac)) {
-            sweep.spare_copies.take(top);
             return None;
         }
         // A sweep keeps the layers and the keys that it began with.
-        let is_top = sweep.receipts.topology.registry.relays.get(top.index())?.parents.is_empty();
+        let is_top = sweep.receipts.topology.registry.reports_to_queriers(top);
         (is_top && !self.fleet.quarantined.contains_key(&top)).then_some(())?;
         let Up { replies, .. } = sweep.receipts.topology.relay_key(top)?.open(frame)?;
         sweep.seen.insert((top, frame.mac));
@@ -555,22 +544,25 @@ impl Querier {
 impl Node for Querier {
     fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8], out: &mut Outbox) {
         Frame::parse(datagram).and_then(|frame| match frame.kind {
-            Kind::FromChild => self.take_up(now, frame),
+            Kind::FromChild => self.take_and_copy(now, frame, datagram),
             Kind::FromAgent => self.take_direct(now, from, frame, out),
-            Kind::Pong => self.fleet.pings.take_pong(&self.topology, frame),
+            Kind::Pong => self
+                .fleet
+                .pings
+                .take_pong(&self.topology, frame)
+                .and_then(|()| self.count_pong(frame)),
             _ => None,
         });
     }
 
     fn wake(&mut self, now: Time, out: &mut Outbox) {
         while self.wake_at().is_some_and(|due| due <= now) {
-            // The time that a sweep needs may have grown since these were queued.
-            let (needed, slack) = (self.time_needed(), 2 * TUNING.queueing);
-            self.events.extend(self.queue.take_late(now, (needed, slack)).map(Event::Refused));
             if self.next_start().is_some_and(|start| start <= now) {
                 self.start_sweep(now);
+                self.copy_newest_sweep();
             }
-            let needed = (self.time_needed(), Duration::ZERO);
+
+            let needed = self.time_needed();
             self.events.extend(self.queue.take_late(now, needed).map(Event::Refused));
             for _ in 0..self.sweeps.len() {
                 let mut sweep = self.sweeps.remove(0);

@@ -8,16 +8,12 @@ use std::{
     time::Duration,
 };
 
-use serde::{Deserialize, Serialize};
-use tallyproof_registry::{Bytes, RelayId, StoreId};
+use tallyproof_registry::{Bytes, Pulse, RelayId};
 
-use super::{
-    Querier, Topology,
-    sweep::{OpenSweep, Strain},
-};
+use super::{Querier, Topology, sweep::Presence};
 use crate::{
-    Outbox, Time,
-    wire::{Down, Frame, Kind, PartId, Pong},
+    Outbox,
+    wire::{Down, Frame, Kind, Pong},
 };
 
 /// A relay is out of reach once it has been silent through this many pings. Counting pings, and not
@@ -29,91 +25,25 @@ const MISSES: u64 = 4;
 const PINGS_WHILE_SILENT: u32 = 10;
 /// The querier that watches the fleet sends one ping in this many to each lower relay, or one in
 /// `WHILE_IN_DOUBT` after a miss, until it has missed `MISSES_WHEN_DOWN` in a row.
-const TO_LOWER_RELAYS: u64 = 100;
+/// The first figure is the larger in a fleet with many relays.
+const TO_LOWER_RELAYS: (u64, u64) = (50, 100);
+const LOWER_RELAYS_PER_PING: u64 = 100;
 const WHILE_IN_DOUBT: u64 = 5;
 const MISSES_WHEN_DOWN: u64 = 12;
+/// A relay that is silent for fewer pings than this may only be restarting, and is not gone round.
+const PINGS_TO_STAY_DOWN: u64 = 50;
+/// Hosts take up to this many to find a relay that is back.
+const PINGS_TO_SETTLE: u64 = 150;
+/// While no top relay answers, each ping also goes to this many others. A querier that none has
+/// answered through `PINGS_WHEN_CUT_OFF` may be at fault itself.
+const SCOUTS: u64 = 3;
+const PINGS_WHEN_CUT_OFF: u64 = 12;
+/// Bounds the pings that silent parts add to each round. A relay counts once for each of its routes.
+const MAX_ASKED_FOR_PARTS: usize = 256;
+/// The share of the counts of recent pongs that outlasts each ping.
+const PONGS_KEPT: f32 = 0.8;
 const COPIES: u8 = 2;
 const YOUNG_SWEEP: Duration = Duration::from_millis(400);
-
-/// Why a querier's own links may be what keeps hosts from being heard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ReachDoubt {
-    /// Nobody was heard, or not a store with a route that starts at a relay that answers no pings.
-    /// Or a question is late, and this querier's own link is full.
-    Routes,
-    /// An answer has lately lacked many receipts or witnesses.
-    Shortfall,
-    /// An open question is late, and so far lacks much more than any answer has, or a store that
-    /// has lost a route.
-    Late,
-}
-
-/// How many top relays answer no pings, and how many stores went unheard. One store weighs little
-/// beside the hosts that are always down, but shows here.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Gaps {
-    pub top_relays: usize,
-    pub stores: usize,
-}
-
-impl Gaps {
-    /// Fewer stores alone may be chance, and fewer relays alone do not matter.
-    pub fn are_fewer_than(self, other: Self) -> bool {
-        self.top_relays < other.top_relays && self.stores < other.stores
-    }
-}
-
-/// Fewer withheld witnesses than this say nothing of the querier's link.
-const MANY_WITHHELD: usize = 5;
-
-/// A doubt lasts through this many sound sweeps.
-const SWEEPS_TO_CLEAR: u8 = 3;
-
-/// How much an answer lacks, in hosts, and whether that is more than usual. A witness counts for
-/// many, or the hosts that are always down in a large fleet would outweigh them all.
-pub fn weigh(topology: &Topology, unheard: u32, withheld: usize) -> (u32, bool) {
-    let tolerated = topology.registry.settings.tolerance() * topology.hosts.len() as f64;
-    let each = (tolerated as usize / MANY_WITHHELD).max(1);
-    let is_poor = f64::from(unheard) > tolerated || withheld >= MANY_WITHHELD;
-    (unheard + (withheld * each) as u32, is_poor)
-}
-
-/// How the latest sweeps have fared.
-#[derive(Default)]
-pub struct Shortfalls {
-    /// What the latest poor answer lacked, and how many more sound sweeps it takes to forget that.
-    latest: u32,
-    sweeps_to_clear: u8,
-    /// Only a sweep that began after this can show that things are better.
-    noted_at: Time,
-    /// Counts the spells of trouble. A calm sweep, which is neither poor nor late, ends one.
-    spell: u32,
-    is_calm: bool,
-}
-
-impl Shortfalls {
-    /// A sweep is late, or an answer is poor.
-    pub fn note_trouble(&mut self, now: Time) {
-        self.end_calm();
-        self.noted_at = now;
-    }
-
-    fn end_calm(&mut self) {
-        self.spell += u32::from(std::mem::take(&mut self.is_calm));
-    }
-
-    pub fn note_poor(&mut self, now: Time, lacking: u32) {
-        self.note_trouble(now);
-        (self.latest, self.sweeps_to_clear) = (lacking, SWEEPS_TO_CLEAR);
-    }
-
-    pub fn note_sound(&mut self, now: Time, started_at: Time, is_calm: bool) {
-        if self.noted_at <= started_at {
-            self.sweeps_to_clear = self.sweeps_to_clear.saturating_sub(1);
-            (self.noted_at, self.is_calm) = (now, self.is_calm || is_calm);
-        }
-    }
-}
 
 #[derive(Default)]
 pub struct Pings {
@@ -123,8 +53,13 @@ pub struct Pings {
     links: HashMap<RelayId, Link>,
     /// How many consecutive pings were sent while sweeps heard nobody.
     while_silent: u32,
+    /// The value of `sent` at the latest pong from any relay.
+    answered_after: u64,
+    /// Fading counts of the pongs that followed no miss, and of those that did.
+    recent_pongs: [f32; 2],
 }
 
+#[derive(Default)]
 struct Link {
     /// The number of the latest ping that the relay has answered.
     answered: u64,
@@ -133,20 +68,98 @@ struct Link {
     has_answered: bool,
     /// How many pings the relay has been sent since it was last heard.
     missed: u64,
+    /// The value of `sent` at the first of those.
+    missed_from: u64,
+    /// Its value when the relay last ended a run of misses, and one that had it taken for down.
+    resumed_after: u64,
+    revived_after: Option<u64>,
+    /// Whether it is sent every ping.
+    is_top: bool,
+}
+
+impl Link {
+    fn end_misses(&mut self, sent: u64) {
+        // A top relay may have several pings on their way.
+        if self.missed > if self.is_top { MISSES } else { 1 } {
+            self.resumed_after = sent;
+        }
+        if std::mem::take(&mut self.missed) > MISSES_WHEN_DOWN {
+            self.revived_after = Some(sent);
+        }
+    }
+
+    fn is_settling(&self, sent: u64) -> bool {
+        self.revived_after.is_some_and(|it| sent - it < PINGS_TO_SETTLE)
+    }
+}
+
+/// What a relay's pongs say of the time since some ping.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Attendance {
+    Running,
+    /// It has not answered since, or its hosts have yet to find it again after a long silence.
+    Absent,
+    /// It has answered, but only after a silence.
+    Resumed,
 }
 
 impl Pings {
     pub fn new(seed: &[u8; 32]) -> Self {
         let random = Bytes::truncated(&blake3::derive_key("tallyproof first ping v1", seed));
-        Self { sent: u64::from_be_bytes(random.0) / 2, ..Self::default() }
+        let sent = u64::from_be_bytes(random.0) / 2;
+        Self { sent, answered_after: sent, ..Self::default() }
     }
 
-    pub fn is_in_reach(&self, top: RelayId) -> bool {
-        self.was_heard_within(top, MISSES)
+    /// Whether routes can start at this relay. An extra path can make that one of any layer.
+    pub fn is_in_reach(&self, relay: RelayId) -> bool {
+        self.links.get(&relay).is_none_or(|link| match link.is_top {
+            true => self.sent - link.heard_after <= MISSES,
+            false => link.missed <= MISSES,
+        })
     }
 
-    fn was_heard_within(&self, top: RelayId, pings: u64) -> bool {
-        self.links.get(&top).is_none_or(|link| self.sent - link.heard_after <= pings)
+    /// Whether it has missed more pings in a row than loss explains.
+    pub fn is_silent(&self, relay: RelayId) -> bool {
+        self.links.get(&relay).is_some_and(|link| link.missed > MISSES)
+    }
+
+    /// Whether no relay of any layer answers.
+    pub fn is_cut_off(&self) -> bool {
+        !self.links.is_empty() && self.sent - self.answered_after > PINGS_WHEN_CUT_OFF
+    }
+
+    /// Whether the relays that answer at all have lately missed most of their pings. Dead ones do not
+    /// show here, and links that lose a fifth each way miss an eighth.
+    pub fn are_mostly_lost(&self) -> bool {
+        self.recent_pongs[1] > self.recent_pongs[0]
+    }
+
+    pub fn latest(&self) -> u64 {
+        self.sent
+    }
+
+    /// `ping` is an earlier value of [`Self::latest`].
+    pub fn attendance_since(&self, relay: RelayId, ping: u64) -> Attendance {
+        match self.links.get(&relay) {
+            Some(link) if link.heard_after <= ping || self.is_silent(relay) => Attendance::Absent,
+            Some(link) if link.resumed_after > ping => Attendance::Resumed,
+            Some(link) if link.is_settling(self.sent) => Attendance::Absent,
+            _ => Attendance::Running,
+        }
+    }
+
+    fn pulse(&self, relay: RelayId) -> Pulse {
+        let Some(link) = self.links.get(&relay) else { return Pulse::Unknown };
+        let is_recent = self.sent - link.heard_after <= 2 * TO_LOWER_RELAYS.1;
+        if self.is_down(relay) && self.sent - link.missed_from >= PINGS_TO_STAY_DOWN {
+            Pulse::Down
+        } else if self.is_silent(relay) || !link.has_answered || !is_recent {
+            Pulse::Unknown
+        } else if link.is_settling(self.sent) {
+            Pulse::Back
+        } else {
+            Pulse::Steady
+        }
     }
 
     /// Whether sweeps have for long heard nobody, and nobody has been heard since.
@@ -162,11 +175,11 @@ impl Pings {
         self.links.get(&relay).is_some_and(|link| link.missed > MISSES_WHEN_DOWN)
     }
 
-    /// Whether the latest ping goes to this lower relay too.
-    fn is_due(&self, relay: RelayId) -> bool {
+    /// Whether the latest ping goes to this lower relay too. `every` is for one that is not in doubt.
+    fn is_due(&self, relay: RelayId, every: u64) -> bool {
         let is_in_doubt =
             !self.is_down(relay) && self.links.get(&relay).is_some_and(|link| link.missed > 0);
-        let every = if is_in_doubt { WHILE_IN_DOUBT } else { TO_LOWER_RELAYS };
+        let every = if is_in_doubt { WHILE_IN_DOUBT } else { every };
         (self.sent + u64::from(relay.0)).is_multiple_of(every)
     }
 
@@ -174,7 +187,7 @@ impl Pings {
     /// be for an order that was sent before the link to the relay failed.
     pub fn heard(&mut self, top: RelayId, sweep_age: Duration) {
         if let Some(link) = self.links.get_mut(&top) {
-            link.missed = 0;
+            link.end_misses(self.sent);
             if sweep_age < YOUNG_SWEEP {
                 link.heard_after = self.sent;
             }
@@ -186,7 +199,15 @@ impl Pings {
         let link = self.links.get_mut(&top)?;
         let is_new = link.answered < number && number <= self.sent;
         (is_new && topology.relay_key(top)?.verifies(frame)).then_some(())?;
-        *link = Link { answered: number, heard_after: self.sent, has_answered: true, missed: 0 };
+        let had_missed = if link.is_top {
+            number > link.answered + 1
+        } else {
+            number > link.missed_from && link.missed > 1
+        };
+        self.recent_pongs[usize::from(had_missed)] += 1.0;
+        link.end_misses(self.sent);
+        (link.answered, link.heard_after, link.has_answered) = (number, self.sent, true);
+        self.answered_after = self.sent;
         Some(())
     }
 }
@@ -197,6 +218,13 @@ impl Querier {
         let pings = &self.fleet.pings;
         let answered = pings.links.iter().filter(|(_, link)| link.has_answered);
         answered.map(|(&id, _)| id).filter(|&id| pings.is_in_reach(id)).collect()
+    }
+
+    /// By relay. `None` unless this querier is watching the fleet, and some relay answers it.
+    pub fn pulses(&self) -> Option<Vec<Pulse>> {
+        let (pings, relays) = (&self.fleet.pings, 0..self.topology.registry.relays.len() as u32);
+        (self.idle_sweep.is_some() && !pings.is_cut_off())
+            .then(|| relays.map(|it| pings.pulse(RelayId(it))).collect())
     }
 
     /// Whether the relay has been heard since it was last pinged.
@@ -211,17 +239,48 @@ impl Querier {
         let hears_nobody = self.hears_nobody();
         let pings = &mut self.fleet.pings;
         pings.sent += 1;
+        pings.recent_pongs = pings.recent_pongs.map(|it| it * PONGS_KEPT);
         if !pings.is_deaf() {
             pings.while_silent = if hears_nobody { pings.while_silent + 1 } else { 0 };
         }
-        if pings.is_deaf() {
-            self.fleet.shortfalls.end_calm();
-        }
-        let is_due = |relay| self.idle_sweep.is_some() && pings.is_due(relay);
-        let relays = self.topology.registry.serving();
-        let due = relays.filter(|&(id, it)| it.parents.is_empty() || is_due(id));
-        let due = Vec::from_iter(due.map(|(id, _)| id));
-        self.probe(&due, out);
+        let (registry, pings) = (&self.topology.registry, &self.fleet.pings);
+        let relays = registry.relays.len() as u64;
+        let usual = (relays / LOWER_RELAYS_PER_PING).clamp(TO_LOWER_RELAYS.0, TO_LOWER_RELAYS.1);
+        let tops = registry.placed().filter(|it| it.1.parents.is_empty());
+        let is_scouting = tops.filter(|it| !pings.is_silent(it.0)).count() == 0;
+        let is_due = |relay| {
+            if self.fleet.droppers.awaits_pong(relay, pings) {
+                pings.is_due(relay, WHILE_IN_DOUBT)
+            } else if is_scouting {
+                pings.is_due(relay, relays.div_ceil(SCOUTS).min(usual))
+            } else {
+                (self.idle_sweep.is_some() || registry.reports_to_queriers(relay))
+                    && pings.is_due(relay, usual)
+            }
+        };
+        let due = registry.serving().filter(|&(id, it)| it.parents.is_empty() || is_due(id));
+        let due = BTreeSet::from_iter(due.map(|(id, _)| id).chain(self.relays_of_silent_parts()));
+        self.probe(&Vec::from_iter(due), out);
+    }
+
+    /// Those of which it is not known whether they run. The answer can then say why it lacks their hosts.
+    fn relays_of_silent_parts(&self) -> impl Iterator<Item = RelayId> {
+        let pings = &self.fleet.pings;
+        let sweep =
+            self.sweeps.iter().rfind(|it| it.wake_at() - it.started_at > it.spread + YOUNG_SWEEP);
+        let relays = sweep.into_iter().flat_map(|sweep| {
+            let receipts = &sweep.receipts;
+            let is_silent =
+                |&&part: &&usize| receipts.seats(part, Presence::Heard) == receipts.bypassed[part];
+            sweep.awaited().iter().filter(is_silent).flat_map(|&it| receipts.topology.routes(it))
+        });
+        let is_unknown = |it: &RelayId| {
+            let link = pings.links.get(it);
+            link.is_none_or(|it| {
+                it.missed <= MISSES && pings.sent - it.heard_after > WHILE_IN_DOUBT
+            })
+        };
+        relays.flatten().copied().filter(is_unknown).take(MAX_ASKED_FOR_PARTS)
     }
 
     /// Sends the latest ping to these relays, of any layer.
@@ -234,97 +293,16 @@ impl Querier {
             let link = pings.links.entry(id).or_insert(Link {
                 answered: before,
                 heard_after: before,
-                has_answered: false,
-                missed: 0,
+                ..Link::default()
             });
-            link.missed += 1;
+            if link.missed == 0 {
+                link.missed_from = pings.sent;
+            }
+            (link.missed, link.is_top) = (link.missed + 1, relay.parents.is_empty());
             out.write(relay.address, COPIES, |buffer| {
                 key.write(buffer, Kind::FromQuerier, own.0.into(), &Down::Ping(pings.sent), &[]);
             });
         }
-    }
-
-    /// Whether a relay at which some route starts answers no pings.
-    pub fn lacks_a_top_relay(&self) -> bool {
-        self.lost_top_relays() > 0
-    }
-
-    pub(super) fn lost_top_relays(&self) -> usize {
-        self.top_relays_lost_for(0)
-    }
-
-    /// How many top relays have been out of reach throughout this many pings.
-    pub fn top_relays_lost_for(&self, pings: u64) -> usize {
-        let tops = self.topology.registry.serving().flat_map(|(_, it)| &it.parents);
-        let serving_stores = self.topology.registry.stores.iter().flat_map(|it| &it.relays);
-        let is_lost = |&&relay: &&RelayId| {
-            self.topology.registry.relays[relay.index()].parents.is_empty()
-                && !self.fleet.pings.was_heard_within(relay, MISSES + pings)
-        };
-        BTreeSet::from_iter(tops.chain(serving_stores).filter(is_lost)).len()
-    }
-
-    /// What this querier misses now, by its pings and its last sweep.
-    pub fn gaps(&self) -> Gaps {
-        Gaps { top_relays: self.lost_top_relays(), stores: self.fleet.unheard_stores.len() }
-    }
-
-    /// The same by the open sweeps that are at least this old. A younger one has had less time
-    /// than a trial that has taken so long.
-    pub fn gaps_in_open_sweeps(&self, age: Duration) -> Gaps {
-        let older = self.sweeps.iter().filter(|it| it.wake_at() - it.started_at >= age);
-        let stores = older.filter(|it| it.shortfall.is_some()).map(|it| it.lost_stores).max();
-        stores.map_or(Gaps::default(), |stores| Gaps { stores, ..self.gaps() })
-    }
-
-    /// How many receipts and witnesses this querier has been missing, if another querier might get them.
-    pub fn doubt_about_reach(&self) -> Option<(ReachDoubt, u32)> {
-        let (topology, fleet) = (&self.topology, &self.fleet);
-        let lacks_a_route = |&(store, _): &(StoreId, u32)| {
-            let part = topology.part_index(PartId { store, number: 0 });
-            part.is_some_and(|it| fleet.has_lost_a_route(topology, it))
-        };
-        let poor = (fleet.shortfalls.sweeps_to_clear > 0).then_some(fleet.shortfalls.latest);
-        let late = self.sweeps.iter().filter_map(|it| it.shortfall).max();
-        let is_cut_off = |sweep: &&OpenSweep| {
-            sweep.shortfall.is_some()
-                && sweep.is_poor
-                && sweep.strain == Strain::None
-                && sweep.receipts.unheard_stores().iter().any(lacks_a_route)
-        };
-        let choked = self.sweeps.iter().filter(|it| it.is_choked);
-        if fleet.pings.is_deaf() {
-            let open = self.sweeps.last().map(|it| it.receipts.counts().unheard);
-            Some((ReachDoubt::Routes, open.unwrap_or(fleet.unheard_hosts)))
-        } else if let Some(lacking) = choked.filter_map(|it| it.shortfall).max() {
-            Some((ReachDoubt::Routes, lacking))
-        } else if let Some(sweep) = self.sweeps.iter().find(is_cut_off) {
-            Some((ReachDoubt::Routes, sweep.receipts.counts().unheard))
-        } else if fleet.doubted_stores.iter().any(lacks_a_route) {
-            Some((ReachDoubt::Routes, fleet.unheard_hosts))
-        } else if late > poor.map(|it| 2 * it) {
-            late.map(|it| (ReachDoubt::Late, it))
-        } else {
-            poor.map(|it| (ReachDoubt::Shortfall, it))
-        }
-    }
-
-    /// How many hosts this querier's open sweep on trial has yet to hear, and whether they are due.
-    pub fn progress_on_trial(&self) -> Option<(u32, bool)> {
-        let is_on_trial =
-            |it: &&OpenSweep| it.queries.iter().any(|it| it.is_trial() && !it.is_answered);
-        let sweep = self.sweeps.iter().rfind(is_on_trial)?;
-        Some((sweep.receipts.counts().unheard, sweep.is_usually_done()))
-    }
-
-    /// The number of the latest spell of trouble. What a trial showed in one says nothing of the next.
-    pub fn spell(&self) -> u32 {
-        self.fleet.shortfalls.spell
-    }
-
-    /// Takes over another querier's spell of trouble, which lasts until a sweep here is calm.
-    pub fn inherit_spell(&mut self, now: Time) {
-        self.fleet.shortfalls.note_trouble(now);
     }
 
     /// The same as [`Self::stores_with_a_route`], but none while sweeps hear nobody.

@@ -10,10 +10,11 @@ use rand::RngExt;
 
 use super::{
     Querier,
-    pace::{Pace, SMALL_LOAD, work},
-    queue::{Request, Ticket},
+    overload::{Extent, Stage},
+    pace::{MODEST_WIDTH, Pace},
+    queue::{Request, Ticket, weight},
     scope::Scope,
-    sweep::{OpenSweep, Strain},
+    sweep::{Busy, OpenSweep},
 };
 use crate::{Time, tuning::TUNING, wire::Prompt};
 
@@ -21,182 +22,59 @@ use crate::{Time, tuning::TUNING, wire::Prompt};
 /// that no host matches.
 const IDLE_QUESTION: &str = "false";
 
-/// A question is accepted only if its sweep is expected to start within this time. Unless the whole
-/// fleet is behind, no sweep is busy for longer, so relays that keep their stores late can only space
-/// sweeps this far apart.
+/// A question is accepted only if its sweep is expected to start within this time.
 const MAX_QUEUE_WAIT: Duration = Duration::from_millis(1600);
 
 /// A querier that lost the lead for hearing nobody sweeps this often, until it hears somebody.
 pub const RECHECK_EVERY: Duration = Duration::from_secs(45);
 
-/// A fleet that has fallen behind is given up to this long to get through each sweep.
-const LONGEST_WHILE_BEHIND: Duration = Duration::from_secs(4);
+/// A sweep that is little work holds a question back for no longer than this. It may
+/// only be waiting for hosts that are dead or far away.
+const LONGEST_HOLD: Duration = Duration::from_millis(800);
 
-pub struct Schedule {
-    /// How long sweeps have lately been busy.
-    sweep_time: Duration,
-    /// The median part's round trip, as the latest sweep has found it.
-    median_trip: Duration,
-    /// When the latest sweep will have started all its flows.
-    started_at: Time,
-    /// When it is expected to be no longer busy.
-    free_at: Time,
-    /// The sweeps that are still gathering receipts: each one's serial number, and whether it is light.
-    busy: Vec<(u32, bool)>,
-    /// Whether the last to finish was kept busy by late stores. They may share a machine that is behind.
-    was_slow: bool,
-    /// The work of each sweep that the fleet has yet to get through, by its serial number.
-    in_flight: Vec<(u32, f64)>,
-    /// When the work in flight was last cut. Sweeps that began earlier say nothing of the new limit.
-    cut_at: Option<Time>,
-    /// The serial number and the start of the latest sweep that was too much for the fleet.
-    too_much: Option<(u32, Time)>,
-}
-
-impl Default for Schedule {
-    fn default() -> Self {
-        let (started_at, free_at, busy, was_slow, in_flight, cut_at, too_much) = Default::default();
-        let (sweep_time, median_trip) = (TUNING.initial_rtt, TUNING.initial_rtt);
-        Self {
-            sweep_time,
-            median_trip,
-            started_at,
-            free_at,
-            busy,
-            was_slow,
-            in_flight,
-            cut_at,
-            too_much,
-        }
-    }
-}
-
-impl Schedule {
-    pub fn sweep_time(&self) -> Duration {
-        self.sweep_time
-    }
-
-    fn load(&self) -> f64 {
-        self.in_flight.iter().map(|it| it.1).sum()
-    }
-
-    /// On a quiet fleet, a question should not wait for the one before it.
-    fn is_free(&self) -> bool {
-        self.busy.is_empty() || (matches!(self.busy[..], [(_, true)]) && !self.was_slow)
-    }
-
-    /// Call it after each tick of a sweep, and after its answers, which may end it.
-    pub fn follow(&mut self, now: Time, sweep: &mut OpenSweep, pace: &mut Pace) {
-        let elapsed = now - sweep.started_at;
-        let (number, hosts) =
-            (sweep.signed.sweep.serial.number, sweep.receipts.topology.hosts.len());
-        let is_current = self.cut_at.is_none_or(|at| at < sweep.started_at);
-        let is_overloaded = sweep.strain == Strain::Overloaded;
-        // A lone query is no load that could be shed.
-        if sweep.is_too_much() && sweep.is_shared() {
-            self.too_much = self.too_much.max(Some((number, sweep.started_at)));
-            if is_current {
-                self.cut_at = Some(now);
-                pace.cut(hosts, sweep.load);
-            }
-        }
-        sweep.has_shown_queue |= is_overloaded;
-        let is_due = elapsed >= sweep.spread + sweep.median_trip + TUNING.queueing;
-        // A question that starts now needs the latest measure, and the first flows do not give it.
-        if is_due && (!sweep.has_shown_queue || self.busy.iter().any(|it| it.0 == number)) {
-            self.median_trip = sweep.measured_trip();
-        }
-        if is_due && !sweep.has_shown_queue {
-            // A fleet that never replies is not behind, but dark. And the first flows to be heard
-            // do not speak for the rest.
-            let verdict = sweep.is_behind().filter(|&it| it || !sweep.is_busy());
-            let verdict = verdict.or(sweep.is_answered().then_some(false));
-            if let Some(is_behind) = verdict {
-                sweep.has_shown_queue = true;
-                sweep.was_behind = is_behind && sweep.knows_trips;
-                if is_current {
-                    pace.follow(sweep.queries.len(), is_behind);
-                }
-            }
-        }
-        let longest = if pace.is_behind() { LONGEST_WHILE_BEHIND } else { MAX_QUEUE_WAIT };
-        let is_done = || elapsed >= longest || !sweep.is_busy() || sweep.is_over(now);
-        // An overloaded fleet has to get through the sweep, even if that is too late for its answers.
-        let has_left = || !sweep.is_working(now) && (!is_overloaded || is_done());
-        if let Some(at) = self.in_flight.iter().position(|it| it.0 == number).filter(|_| has_left())
-        {
-            self.in_flight.remove(at);
-            if is_current && !sweep.is_too_much() && !sweep.is_silent() {
-                pace.adjust((hosts, sweep.queries.len()), sweep.load, sweep.strain >= Strain::Late);
-            }
-            let (queries, unheard) = (sweep.queries.len(), sweep.receipts.counts().unheard);
-            let (load, strain, choked) = (sweep.load, sweep.strain, sweep.is_choked);
-            tracing::debug!(
-                number,
-                queries,
-                ?elapsed,
-                unheard,
-                load,
-                ?strain,
-                choked,
-                ?pace,
-                "swept"
-            );
-        }
-        let at = self.busy.iter().position(|it| it.0 == number);
-        if let Some(at) = at.filter(|_| is_done()) {
-            self.busy.remove(at);
-            // A sweep that needs hardly any spread is too small to hold a machine up.
-            self.was_slow = sweep.spread > TUNING.queueing
-                && elapsed > sweep.spread + sweep.median_trip + 2 * TUNING.queueing;
-            self.sweep_time =
-                (self.sweep_time * 3 + elapsed.clamp(sweep.spread, MAX_QUEUE_WAIT)) / 4;
-        }
-    }
-}
+/// Checks that fall due together get this long to reach the queue.
+const CHECKS_GATHER_FOR: Duration = Duration::from_millis(30);
+/// A sweep of nothing but checks comes no sooner than this after any other, so that most checks go
+/// with analysts' questions.
+const CHECKS_APART: Duration = Duration::from_millis(400);
 
 impl Querier {
-    /// How long the next sweep needs, with some slack. One that ran out of time would look like an
-    /// attack. Even the last flow to start must have the time to wait out an outage.
+    /// A sweep that ran out of time would look like an attack. If the fleet cannot take all the questions, it
+    /// gets those that have the most time left.
     pub(super) fn time_needed(&self) -> Duration {
-        let queries = self.queue.len().min(self.width());
-        let spread = self.fleet.pace.spread(self.topology.hosts.len(), queries);
-        let last_flow = spread + self.schedule.median_trip + TUNING.queueing;
-        let queue = TUNING.longest_outage / 2 * u32::from(self.fleet.pace.was_overloaded());
-        last_flow.max(5 * TUNING.initial_rtt) + TUNING.longest_outage + queue
+        let limits = &self.fleet.limits;
+        let is_full = limits.is_narrowed() && self.queue.len() >= limits.width();
+        TUNING.lag
+            + TUNING.long_patience
+            + if is_full { TUNING.wary_patience } else { Duration::ZERO }
     }
 
-    /// Whether a sweep is queued behind earlier ones: the last was too much, or it has heard nobody while
-    /// a late one is still being answered. This is not handed on, so it cannot keep itself going.
-    pub(super) fn has_backlog(&self, sweep: &OpenSweep) -> bool {
-        let is_next = |(number, started_at): (u32, Time)| {
-            number + 1 == sweep.signed.sweep.serial.number
-                && sweep.started_at - started_at < TUNING.sweep_lifetime
-        };
-        let is_ahead = |it: &OpenSweep| {
-            it.started_at < sweep.started_at && it.strain >= Strain::Late && !it.is_answered()
-        };
-        self.schedule.too_much.is_some_and(is_next)
-            || (sweep.is_silent() && self.sweeps.iter().any(is_ahead))
+    /// How long the next sweep will keep the fleet busy.
+    pub(super) fn sweep_time(&self) -> Duration {
+        let queries = self.queue.len().min(self.fleet.limits.width());
+        self.fleet.limits.spread(self.topology.hosts.len(), queries) + self.fleet.limits.busy_for
     }
 
     pub fn pace(&self) -> Pace {
-        self.fleet.pace
+        self.fleet.limits.pace()
     }
 
-    /// Takes the leader's pace, to start from if this querier has to sweep.
+    /// Takes the sweeper's pace, to start from if this querier has to sweep.
     pub fn set_pace(&mut self, pace: Pace) {
-        self.fleet.pace = pace;
+        self.fleet.limits.set_pace(pace);
     }
 
     /// About how many more questions could be started in time.
     pub fn room(&self, now: Time) -> usize {
-        self.queue.room(self.sweeps_in_time(now), self.width())
+        self.queue.room(self.sweeps_in_time(now), self.fleet.limits.width())
     }
 
     /// Whether an asker with `held` questions in flight may add this one.
     pub fn is_fair_share(&self, now: Time, held: usize, prompt: &Prompt) -> bool {
-        is_fair_share(held, self.queue.room_for(prompt, self.sweeps_in_time(now), self.width()))
+        is_fair_share(
+            held,
+            self.queue.room_for(prompt, self.sweeps_in_time(now), self.fleet.limits.width()),
+        )
     }
 
     /// The questions that have yet to start.
@@ -205,56 +83,90 @@ impl Querier {
     }
 
     fn sweeps_in_time(&self, now: Time) -> usize {
-        let Schedule { sweep_time, started_at, free_at, .. } = self.schedule;
-        let next_at = if self.schedule.is_free() { started_at } else { free_at };
-        let left = MAX_QUEUE_WAIT.saturating_sub(next_at - now);
-        let gap = sweep_time.max(TUNING.initial_rtt);
-        1 + left.div_duration_f64(gap) as usize
+        let later = MAX_QUEUE_WAIT.div_duration_f64(self.sweep_time().min(TUNING.lag)) as usize;
+        1 + if now < self.fleet.overload.until(Stage::Overloaded) { later.min(1) } else { later }
     }
 
-    fn width(&self) -> usize {
-        self.fleet.pace.width_beside(self.topology.hosts.len(), 0.0)
+    /// Whether nobody waits for a sweep that has begun.
+    pub(super) fn has_no_caller(&self) -> bool {
+        let mut queries = self.sweeps.iter().flat_map(|it| &it.queries);
+        queries.all(|it| it.is_answered || it.request.callers.is_empty())
     }
 
-    /// The most queries in a sweep that starts now.
-    fn free_width(&self) -> usize {
-        self.fleet.pace.width_beside(self.topology.hosts.len(), self.schedule.load())
-    }
-
-    /// When the next sweep should start. `None` if there is nothing to ask, or the fleet is busy.
+    /// When the next sweep should start. `None` if there is nothing to ask, or the fleet is overloaded.
     pub(super) fn next_start(&self) -> Option<Time> {
-        // Sweeps that have been answered hold no lone question for so long that it would be refused.
-        let is_alone = self.queue.len() == 1 && self.sweeps.iter().all(OpenSweep::is_answered);
-        let at_last = self.queue.next_late(self.time_needed()).filter(|_| is_alone);
-        // Nor is a small load held back for long, unless it has proved too much.
-        let load = self.schedule.load() + work(self.topology.hosts.len(), self.queue.len());
-        let is_small =
-            load <= SMALL_LOAD && self.fleet.pace.has_room(load) && self.queue.fits_one_sweep();
-        let soon = self.queue.next_late(self.time_needed() + TUNING.longest_outage);
-        self.next_turn().or(at_last).into_iter().chain(soon.filter(|_| is_small)).min()
-    }
-
-    fn next_turn(&self) -> Option<Time> {
-        // Each sweep costs every host something, so one that would leave questions behind waits.
-        (self.free_width() >= self.queue.len().clamp(1, self.width().div_ceil(2))).then_some(())?;
         let idle_at = self.idle_sweep.or(self.recheck).map(|(due, _)| due);
-        let wanted = if self.queue.len() > 0 { Some(Time::default()) } else { idle_at };
-        // A fleet that is behind gets one sweep at a time, unless that is all that is being asked of it.
-        let can_overlap = !self.fleet.pace.is_behind() || self.queue.len() == 1;
-        let start = match self.schedule.busy.len() {
-            _ if self.schedule.is_free() => wanted?,
-            // One busy sweep holds no question for so long that it would be refused.
-            1 if can_overlap => self.queue.next_late(self.time_needed())?,
-            _ => return None,
+        let checks_at = (self.queue.checks_since())
+            .map(|it| (it + CHECKS_GATHER_FOR).max(self.started_at + CHECKS_APART));
+        let asked_at = (self.queue.len() > 0).then(Time::default);
+        let wanted = [asked_at, checks_at, idle_at].into_iter().flatten().min()?;
+        // A few late stores do not hold up a question that is most likely about others.
+        let matters = if self.queue.has_narrow() { Busy::Fleet } else { Busy::FewStores };
+        let (limits, mut busy) =
+            (&self.fleet.limits, self.sweeps.iter().filter(|it| it.busy >= matters));
+        let overload = &self.fleet.overload;
+        // A fleet with a backlog is left to work it off, but is tried now and then.
+        let tried_at = self.started_at
+            + if overload.extent == Extent::FewStores && matters == Busy::Fleet {
+                TUNING.lag
+            } else {
+                3 * TUNING.long_patience
+            };
+        // Sweeps that have been answered hold no lone question for so long that it would be refused.
+        let is_alone = self.queue.len() == 1 && self.has_no_caller();
+        // Nor do some late stores hold a narrow one that long.
+        let is_elsewhere = overload.extent != Extent::Fleet && matters == Busy::Fleet;
+        let tried_at = self
+            .queue
+            .next_late(self.time_needed())
+            .filter(|_| is_alone || is_elsewhere)
+            .map_or(tried_at, |it| it.min(tried_at));
+        let open = busy.clone().flat_map(|it| &it.queries).filter(|it| !it.is_answered);
+        let load = weight(open.map(|it| it.is_quiet()));
+        let Some(last) = busy.next_back() else {
+            return Some(wanted.max(overload.until(Stage::Overloaded).min(tried_at)));
         };
-        Some(start.max(self.schedule.started_at))
+        let is_crowded = load > MODEST_WIDTH && last.wake_at() < overload.until(Stage::Crowded);
+        // It is better to refuse the oldest questions than to spoil both sweeps.
+        let is_behind = load > 2 && (last.is_backlogged() || limits.is_narrowed());
+        if is_crowded || is_behind || overload.was_lately(Stage::Overloaded, last.wake_at()) {
+            return Some(wanted.max(tried_at));
+        }
+        // On a quiet fleet, a question should not wait for the one before it.
+        let is_quiet = busy.next().is_none()
+            && limits.is_light(self.topology.hosts.len(), last.weight().max(self.queue.len()))
+            && (limits.busy_for < last.median_trip + TUNING.short_patience || last.has_the_bulk());
+        let all_started_at = last.started_at + last.spread;
+        let held_until = all_started_at + LONGEST_HOLD;
+        // A caller in a hurry cannot make sweeps come much faster than the fleet takes them.
+        let checks_late = checks_at.map(|it| it.max(self.started_at + 2 * TUNING.lag));
+        let needed = self.time_needed().max(last.spread + TUNING.flow_time);
+        let at_last = self.queue.next_late(needed).or(checks_late)?.max(
+            all_started_at
+                + if load > 2 { limits.busy_for.min(TUNING.lag) * 3 / 4 } else { Duration::ZERO },
+        );
+        Some(wanted.max(if is_quiet {
+            all_started_at
+        } else if load > MODEST_WIDTH || last.lacks_most() || last.spread > TUNING.queueing / 2 {
+            at_last
+        } else {
+            held_until.min(at_last)
+        }))
     }
 
     pub(super) fn start_sweep(&mut self, now: Time) {
-        let late_by = now - self.queue.next_late(self.time_needed()).unwrap_or(now);
-        let mut requests = self.queue.take(self.free_width().max(1));
+        let is_idle = self.idle_sweep.or(self.recheck).is_some_and(|(due, _)| due <= now);
+        let mut requests = match self.fleet.overload.needs_a_test(now) {
+            _ if is_idle && self.queue.len() == 0 => Vec::new(),
+            true => Vec::from_iter(self.queue.take_newest(now)),
+            false => self.queue.take(now, &self.fleet.limits),
+        };
+        // Only witnesses show which relays drop, so quiet checks do not put off the idle sweep.
+        let is_quiet = !requests.is_empty() && requests.iter().all(Request::is_quiet);
         let every = if self.idle_sweep.is_some() { TUNING.idle_sweep_every } else { RECHECK_EVERY };
-        if let Some(timer) = self.idle_sweep.as_mut().or(self.recheck.as_mut()) {
+        if let Some(timer) =
+            self.idle_sweep.as_mut().or(self.recheck.as_mut()).filter(|_| !is_quiet)
+        {
             let (due, (asked_at, unix_ms)) = *timer;
             // The interval is random, so that relays cannot recognise an idle sweep by its timing.
             timer.0 = now + every.mul_f64(self.rng.random_range(0.7..1.3));
@@ -264,39 +176,34 @@ impl Querier {
                 scope: Scope::new(self.topology(), IDLE_QUESTION)
                     .expect("it reads no label")
                     .into(),
+                is_narrow: false,
+                came_alone: true,
                 asked_at: now,
                 unix_ms: unix_ms + (now - asked_at).as_millis() as u64,
                 deadline: now + TUNING.sweep_lifetime * 3 / 4,
             };
-            requests.extend((requests.is_empty() && due <= now).then_some(idle));
+            if requests.is_empty() && due <= now {
+                requests.push(idle);
+                self.queue.fill(now, &mut requests, &self.fleet.limits);
+            }
         }
         let (serial, topology) = (self.next_serial, Arc::clone(&self.topology));
         self.fleet.forget_returns(now, &topology);
         self.next_serial.number += 1;
-        let is_light = self.fleet.pace.is_light(topology.hosts.len(), requests.len());
-        let behind = self.sweeps.iter().map(|it| serial.number - it.signed.sweep.serial.number);
+        let own = self.sweeps.iter().filter(|it| it.takeovers() == 0);
+        let behind = own.map(|it| serial.number - it.signed.sweep.serial.number);
         let behind = behind.max().unwrap_or(0).try_into().unwrap_or(u8::MAX);
-        let mut sweep = OpenSweep::new(
-            now,
-            (serial, behind, requests),
-            (topology, late_by),
-            &self.fleet,
-            &mut self.rng,
-        );
-        self.schedule.started_at = now + sweep.spread;
-        self.schedule.free_at =
-            now + self.schedule.sweep_time.max(sweep.spread + TUNING.initial_rtt);
-        self.schedule.busy.push((serial.number, is_light));
-        let hosts = sweep.receipts.topology.hosts.len();
-        self.schedule.in_flight.push((serial.number, work(hosts, sweep.queries.len())));
+        let mut sweep =
+            OpenSweep::new(now, (serial, behind, requests), topology, &self.fleet, &mut self.rng);
+
         Arc::make_mut(&mut sweep.receipts).runs_of_backup = self.fleet.runs.of_backup.clone();
         self.sweeps.push(sweep);
-        let open = Vec::from_iter(self.sweeps.iter_mut().filter(|it| it.is_working(now)));
+        self.started_at = now;
+        let open = Vec::from_iter(self.sweeps.iter_mut().filter(|it| !it.is_answered()));
         // An idle sweep gives no reason to refuse a question.
-        let asked =
-            open.iter().filter(|it| it.queries.iter().any(|it| !it.request.callers.is_empty()));
-        let load = asked.map(|it| work(hosts, it.queries.len())).sum();
-        open.into_iter().for_each(|sweep| sweep.load = sweep.load.max(load));
+        let queries = open.iter().flat_map(|it| &it.queries).filter(|it| !it.is_answered);
+        let company = queries.filter(|it| !it.request.callers.is_empty()).count();
+        open.into_iter().for_each(|sweep| sweep.company = sweep.company.max(company));
     }
 }
 

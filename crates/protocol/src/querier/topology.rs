@@ -74,7 +74,8 @@ impl Topology {
 
         let routes_of =
             |relays: &[RelayId]| relays.iter().flat_map(|&it| routes_to(&registry, it)).collect();
-        let routes = registry.stores.iter().map(|store| routes_of(&store.relays)).collect();
+        let stores = (0..registry.stores.len() as u32).map(StoreId);
+        let routes = stores.map(|store| routes_of(&registry.paths_of(store))).collect();
         let relay_key = |(at, relay): (usize, &tallyproof_registry::RelayEntry)| {
             let is_known =
                 |it: &&Self| it.registry.relays.get(at).is_some_and(|old| old.key == relay.key);
@@ -160,7 +161,7 @@ fn routes_to(registry: &Registry, relay: RelayId) -> Vec<Route> {
     let parents = &registry.relays[relay.index()].parents;
     let mut routes: Vec<_> =
         parents.iter().flat_map(|&parent| routes_to(registry, parent)).collect();
-    routes.extend(parents.is_empty().then(Route::new));
+    routes.extend(registry.reports_to_queriers(relay).then(Route::new));
     routes.retain_mut(|route| route.try_push(relay).is_ok());
     routes
 }

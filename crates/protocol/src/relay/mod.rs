@@ -1,13 +1,14 @@
 //! The relay: passes the querier's orders down their routes, carries out those that end here, and
 //! passes the replies back up. It holds no secret but its own key, and decides nothing.
 
-mod backlog;
 mod budget;
 mod job;
+mod loss;
 mod neighbours;
 mod receipts;
 mod stores;
 mod sweep;
+mod texts;
 mod witnesses;
 
 use std::{cmp::Reverse, collections::VecDeque, net::SocketAddr};
@@ -183,7 +184,8 @@ impl Relay {
     fn take_down(&mut self, now: Time, frame: Frame<'_>, out: &mut Outbox) -> Option<()> {
         self.neighbours.sender(frame)?;
         let message = self.neighbours.open_down(frame);
-        self.saw_unknown_key |= message.is_none() && frame.kind == Kind::FromQuerier;
+        self.saw_unknown_key |=
+            message.is_none() && frame.kind == Kind::FromQuerier && self.view.parents.is_empty();
         match message? {
             Down::Orders { sweep, orders } => {
                 let at = match find(&self.sweeps, sweep) {
@@ -195,7 +197,8 @@ impl Relay {
                         self.within_limit(now, frame, version, |it| it.open(now, signed, order))?
                     }
                 };
-                self.take_orders(now, at, Above::of(frame), orders.into_owned(), out);
+                let sender = self.sweeps[at].obey(Above::of(frame), &orders)?;
+                self.take_orders(now, at, sender, orders.into_owned(), out);
             }
             Down::Announcement(announcement) => {
                 let version = announcement.registry_version;
@@ -233,16 +236,6 @@ impl Relay {
             self.neighbours.sender(frame)?.checks.note_failure(now, is_current);
             None
         })
-    }
-
-    /// Below the top, a relay takes nothing from a querier but a ping.
-    fn take_probe(&self, frame: Frame<'_>, out: &mut Outbox) -> Option<()> {
-        let (_, key) = self.neighbours.order_keys.first()?;
-        let Down::Ping(number) = key.open(frame)? else { return None };
-        out.write(*self.view.queriers.get(frame.id as usize)?, 1, |buffer| {
-            key.write(buffer, Kind::Pong, self.view.relay.0, &Pong { number }, &[]);
-        });
-        Some(())
     }
 
     /// Admits a new sweep. The MAC of an order for this relay also authenticates the sweep, and is
@@ -320,6 +313,9 @@ impl Relay {
     /// the job has of that goes up again, over the order's route.
     fn carry_out(&mut self, now: Time, at: usize, order: Order) -> Option<()> {
         let (sweep, Order { route, task, .. }) = (&mut self.sweeps[at], order);
+        if task.takeovers() > sweep.takeovers {
+            (sweep.takeovers, sweep.is_past) = (task.takeovers(), false);
+        }
         if task.round == 0 {
             self.supply.give_way(now, task.part.store);
         }
@@ -405,7 +401,7 @@ impl Relay {
         };
         // A store that is far behind answers only sweeps that have been forgotten.
         if let Some(stamp) = echo {
-            self.stores.part(part)?.1.backlog.take_echo(now, (part, seat), budget::age(now, stamp));
+            self.stores.part(part)?.1.take_echo(now, (part, seat), stamp);
         }
 
         let Some(at) = find(&self.sweeps, id) else {
@@ -434,7 +430,6 @@ impl Relay {
         Some(())
     }
 
-    /// A reply that is so late says nothing of the store's link, so its budget is not told.
     fn take_late(
         &mut self,
         now: Time,
@@ -443,8 +438,7 @@ impl Relay {
     ) -> Option<()> {
         let sweep = self.listening.iter_mut().rfind(|it| it.signed.id() == id)?;
         let job = sweep.jobs.iter_mut().find(|it| it.part == part)?;
-        let (relay, (part, _), budget) =
-            (self.view.relay, self.stores.part(part)?, &mut Budget::default());
+        let (relay, (part, budget)) = (self.view.relay, self.stores.part(part)?);
         job.take_reply(
             seat,
             reply,
@@ -462,9 +456,7 @@ fn find(sweeps: &VecDeque<RelayedSweep>, id: SweepId) -> Option<usize> {
 impl Node for Relay {
     fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8], out: &mut Outbox) {
         Frame::parse(datagram).and_then(|frame| match frame.kind {
-            Kind::FromQuerier if self.neighbours.is_top() => self.take_down(now, frame, out),
-            Kind::FromQuerier => self.take_probe(frame, out),
-            Kind::FromParent => self.take_down(now, frame, out),
+            Kind::FromQuerier | Kind::FromParent => self.take_down(now, frame, out),
             Kind::FromChild => self.take_up(now, frame),
             Kind::FromAgent => self.take_from_agent(now, from, frame, out),
             _ => None,

@@ -9,7 +9,7 @@ use crate::{
 
 /// A relay's links to the nodes above and below it.
 pub struct Neighbours {
-    /// Only at the top. While its layer changes, a relay has both these and parents.
+    /// In every layer, so that the queriers can go round dead parents without first telling the relay.
     queriers: Vec<Link>,
     parents: Vec<Link>,
     /// In order of ID.
@@ -48,13 +48,17 @@ pub struct Link {
 impl Neighbours {
     /// Has the links of the `earlier` views too.
     pub fn new(key: &SecretKey, view: &RelayView, earlier: &[(RelayView, u32)]) -> Self {
-        let link = |id, address, theirs: &PublicKey| {
-            let (key, checks) = (LinkKey::between(key, theirs)?, SweepChecks::default());
-            Some(Link { id, address, key, checks, last_mac: Mac::default() })
+        let link = |id, address, key| Link {
+            id,
+            address,
+            key,
+            checks: SweepChecks::default(),
+            last_mac: Mac::default(),
         };
-        let relay = |relay: &Neighbour| link(relay.relay.0, relay.address, &relay.key);
+        let relay = |relay: &Neighbour| {
+            Some(link(relay.relay.0, relay.address, LinkKey::between(key, &relay.key)?))
+        };
         let in_force = view.keys().in_force().key;
-        let querier = |(id, &address)| link(id, address, &in_force);
         let views = || [view].into_iter().chain(earlier.iter().rev().map(|it| &it.0));
         let links = |of: fn(&RelayView) -> &[Neighbour]| {
             let mut all: Vec<_> = views().flat_map(of).collect();
@@ -64,17 +68,13 @@ impl Neighbours {
             all.into_iter().filter_map(relay).collect()
         };
         let (parents, children) = (links(|it| &it.parents), links(|it| &it.children));
-        let is_top = views().any(|it| it.parents.is_empty());
-        let queriers = (0..).zip(&view.queriers).filter(|_| is_top).filter_map(querier).collect();
         let accepted = view.keys().accepted();
         let mut order_keys: Vec<_> =
             accepted.filter_map(|it| Some((it.key, LinkKey::between(key, &it.key)?))).collect();
         order_keys.sort_by_key(|&(fleet_key, _)| fleet_key != in_force);
+        let querier = |(id, &address)| Some(link(id, address, order_keys.first()?.1));
+        let queriers = (0..).zip(&view.queriers).filter_map(querier).collect();
         Self { queriers, parents, children, order_keys }
-    }
-
-    pub fn is_top(&self) -> bool {
-        !self.queriers.is_empty()
     }
 
     /// A message from above. During a rotation, a querier may use either key.

@@ -1,12 +1,11 @@
 //! The receipts that a relay has of one part, and whom to ask for the rest.
 
-use std::{hash::Hasher, time::Duration};
+use std::hash::Hasher;
 
 use siphasher::sip::SipHasher13;
 use tallyproof_sketch::Receipt;
 
 use super::{
-    budget::has_left_since,
     job::{Context, Wanted},
     stores::Part,
 };
@@ -26,19 +25,18 @@ const COLLECTORS: usize = 2;
 #[derive(Default)]
 pub struct Receipts {
     round: Option<u8>,
+    ordered_at: Time,
     /// What the querier lacked in its latest order.
     expected: Seats,
     absent: Seats,
     method: Method,
-    /// Whether the relay has had the work from the first round on.
-    pub is_primary: bool,
     /// How many collectors in a row have had their time, and when the present ones were first asked.
     timeouts: usize,
     collectors_asked_at: Option<Time>,
-    /// The round trip of the first request to be answered of those that have left since.
-    answered_after: Option<Duration>,
     /// Whether they have had their time, but nobody else has answered either.
     is_silent: bool,
+    /// Whether the store has no time to find out that a collector is slow or dead, and so gets two.
+    is_far: bool,
     segments: Vec<Segment>,
     /// The hosts whose address is known, less the absent ones that have stopped saying hello.
     in_reach: Seats,
@@ -53,7 +51,7 @@ pub struct Receipts {
     /// The hosts that have sent their own receipt, and those that have sent an aggregate.
     direct: Seats,
     collectors: Seats,
-    /// The hosts whose own receipt came before runs were to be named.
+    /// The hosts whose own receipt does not name its run.
     unnamed: Seats,
     /// The hosts in those aggregates.
     over_lan: Seats,
@@ -68,7 +66,10 @@ struct Segment {
 
 impl Receipts {
     pub fn new(cx: &Context<'_>) -> Self {
-        Self { isolated: cx.part.isolated(), ..Self::default() }
+        let distance = cx.budget.round_trip() - cx.budget.estimate.queue();
+        let is_far =
+            distance > TUNING.short_patience + TUNING.longest_pause && !cx.budget.is_tight(cx.now);
+        Self { isolated: cx.part.isolated(), is_far, ..Self::default() }
     }
 
     /// Later orders name only the few absent hosts that are to be asked again.
@@ -79,6 +80,7 @@ impl Receipts {
         cx: &Context<'_>,
     ) {
         let is_new_round = self.round.replace(round) != Some(round);
+        self.ordered_at = cx.now;
         if is_new_round {
             self.asked -= absent;
         }
@@ -94,9 +96,6 @@ impl Receipts {
             && (self.in_reach.is_empty() || !expected.is_empty())
         {
             self.plan(expected, absent, cx);
-            // Of a part that was dark, only the primary was first asked for every host.
-            let had_all = self.is_primary && self.absent == cx.part.seats_where(|_| true);
-            self.is_primary = round == 0 || had_all;
         }
         (self.expected, self.absent, self.method) =
             (expected, (self.absent | absent) - expected, method);
@@ -110,7 +109,7 @@ impl Receipts {
             let candidates = candidates.into_iter().find(|it| !it.is_empty()).unwrap_or_default();
             Segment { members, candidates: draw_collectors(candidates, cx) }
         };
-        let capacity = Aggregate::capacity(cx.sweep.sweep.queries());
+        let capacity = Aggregate::capacity(cx.sweep.sweep.receipt_bits());
         let shares = cx.part.segments().into_values().flat_map(|it| divide(it, capacity));
         self.segments = shares.map(segment).collect();
         (self.in_reach, self.timeouts, self.is_silent) = (in_reach, 0, false);
@@ -121,7 +120,7 @@ impl Receipts {
         let is_news = self.missing().contains(seat);
         if is_news {
             self.direct.insert(seat);
-            if receipt.run.is_none() && self.method != Method::Singly {
+            if receipt.run.is_none() {
                 self.unnamed.insert(seat);
             }
             self.pieces.push(Aggregate::single(seat, receipt));
@@ -180,9 +179,9 @@ impl Receipts {
             let is_worth_it =
                 worth.len() >= SMALLEST_SEGMENT.max(members.len() / 4) && answered < COLLECTORS;
             // Each timeout doubles the collectors, in case many hosts have died together.
-            let tried = (0..timeouts).map(collectors_at_once).sum();
-            let drawn: Seats =
-                fresh.cycle().skip(tried).take(collectors_at_once(timeouts)).copied().collect();
+            let at_once = |timeouts: usize| 1 << timeouts.clamp(self.is_far.into(), 3);
+            let tried = (0..timeouts).map(at_once).sum();
+            let drawn: Seats = fresh.cycle().skip(tried).take(at_once(timeouts)).copied().collect();
             if is_worth_it && !drawn.is_empty() {
                 collectors |= drawn;
                 let is_trusted = timeouts <= COLLECTORS && !self.is_silent;
@@ -197,24 +196,23 @@ impl Receipts {
         (1..=TUNING.few_hosts).contains(&(self.missing() & self.expected).len())
     }
 
-    /// Takes the `age` of a request that has just been answered.
-    pub fn take_echo(&mut self, now: Time, age: Duration) {
-        if self.collectors_asked_at.is_some_and(|at| has_left_since(at, now, age)) {
-            self.answered_after.get_or_insert(age);
-            self.is_silent = false;
-        }
-    }
-
     /// Turns to the next collectors if the present ones have had their time. But each costs a whole
     /// segment's work, so that waits until some host has shown that the store is not merely slow.
     pub fn begin_pass(&mut self, cx: &Context<'_>) {
-        let round_trip = cx.budget.round_trip().max(self.answered_after.unwrap_or_default());
-        let is_over = |at| cx.now - at >= round_trip + TUNING.longest_pause;
-        if self.collectors_asked_at.is_some_and(is_over) {
-            self.is_silent = self.answered_after.take().is_none();
-            if !self.is_silent {
-                (self.timeouts, self.collectors_asked_at) = (self.timeouts + 1, None);
-            }
+        let is_over =
+            |&at: &Time| cx.now - at >= cx.budget.latest_trip(cx.now) + TUNING.longest_pause;
+        let over = self.collectors_asked_at.filter(is_over);
+        self.is_silent = over.is_some_and(|at| !cx.budget.has_reached(at));
+        // If the orders have stopped, another relay has most likely brought the segment.
+        let is_wanted = cx.now - self.ordered_at < TUNING.wary_patience;
+        // The replies to their pass may only now be coming out of a queue.
+        if is_wanted
+            && over.is_some_and(|at| {
+                cx.budget.has_reached(at + 2 * TUNING.shortest_pause)
+                    || (!self.is_silent && cx.budget.is_quiet(cx.now))
+            })
+        {
+            (self.timeouts, self.collectors_asked_at) = (self.timeouts + 1, None);
         }
     }
 
@@ -280,10 +278,6 @@ impl Receipts {
 fn divide(seats: Seats, capacity: usize) -> impl Iterator<Item = Seats> {
     let each = seats.len().div_ceil(seats.len().div_ceil(capacity).max(1));
     (0..seats.len()).step_by(each.max(1)).map(move |at| seats.iter().skip(at).take(each).collect())
-}
-
-fn collectors_at_once(timeouts: usize) -> usize {
-    1 << timeouts.min(3)
 }
 
 /// Hosts that polls have missed come last, since they may be slow. The rest of the order is new for

@@ -9,7 +9,7 @@ use super::budget::Budget;
 use crate::{
     Outbox, Time,
     tuning::TUNING,
-    wire::{Freshness, Greeting, KeyVersions, Kind, LinkKey, PartId, Seats, SweepId, ToAgent},
+    wire::{Freshness, Greeting, KeyVersions, Kind, LinkKey, PartId, Seats, ToAgent},
 };
 
 /// The copies of a hello that come within this time share one welcome.
@@ -48,10 +48,8 @@ pub struct Part {
     seats: Seats,
     /// In order of seat.
     links: Vec<AgentLink>,
-    /// The sweep whose job last repeated a request while the store was silent, when, and whether it was doubted.
-    pub prober: Option<(SweepId, Time, bool)>,
-    /// When a job last began to ask the silent part host by host.
-    pub searched_at: Option<Time>,
+    /// The hosts that have been probed since the store last replied, and when that began.
+    pub probed: (Seats, Time),
 }
 
 #[derive(Clone)]

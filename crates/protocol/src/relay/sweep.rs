@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashSet};
 
 use tallyproof_registry::{RelayId, RelayView, verify_each};
-use tallyproof_sketch::Report;
+use tallyproof_sketch::{PerWitness, Report};
 
 use super::{
     job::Job,
@@ -13,8 +13,8 @@ use crate::{
     Outbox, Time,
     replay_window::is_same_run,
     wire::{
-        Content, Down, Kind, LinkKey, MAX_COPIES, Mac, Order, Reply, Route, SignedSweep, Up, Work,
-        split_to_fit,
+        Content, Down, Kind, LinkKey, MAX_COPIES, Mac, Order, Reply, Route, SignedSweep, Up,
+        WITNESSES_PER_REPORT, Work, split_to_fit,
     },
 };
 
@@ -25,6 +25,10 @@ pub struct RelayedSweep {
     pub signed: SignedSweep,
     /// The key that the relay shares with the queriers, under the fleet key that signed this sweep.
     pub order_key: LinkKey,
+    /// The querier that a top relay obeys in this sweep, and how many takeovers had led to it.
+    sweeper: (Above, u8),
+    /// The most takeovers that any order for this relay's own jobs has shown.
+    pub takeovers: u8,
     pub arrived_at: Time,
     pub jobs: Vec<Job>,
     /// Whether any host has replied. None does if the sweep is an old one that they have all seen.
@@ -66,6 +70,8 @@ impl RelayedSweep {
         let (jobs, orders, seen, verified, rejected, quotas, replies) = Default::default();
         Self {
             is_past: false,
+            sweeper: (first_sweeper(&signed), 0),
+            takeovers: 0,
             signed,
             order_key,
             arrived_at: now,
@@ -90,12 +96,25 @@ impl RelayedSweep {
         (sweep.registry_version, sweep.term, sweep.serial.number)
     }
 
-    /// Whether this had ended before `newest` began, or else is of a leader that was deposed.
+    /// Whether this had ended before `newest` began, or else is of a deposed sweeper, and was not resumed.
     pub fn is_over_by(&self, newest: &Self) -> bool {
         let (own, newest) = (&self.signed.sweep, &newest.signed.sweep);
         let behind = newest.serial.number.saturating_sub(own.serial.number);
         let has_ended = behind > newest.open_behind.into();
-        own.term != newest.term || (has_ended && is_same_run(own.serial, newest.serial))
+        own.term.saturating_add(self.takeovers.into()) < newest.term
+            || own.term > newest.term
+            || (has_ended && is_same_run(own.serial, newest.serial))
+    }
+
+    /// Whose orders these count as. A successor's count as the first sweeper's, and end those of all before it.
+    pub fn obey(&mut self, sender: Above, orders: &[Order]) -> Option<Above> {
+        let (Above::Querier(_), Some(order)) = (sender, orders.first()) else {
+            return Some(sender);
+        };
+        if order.task.takeovers() > self.sweeper.1 {
+            self.sweeper = (sender, order.task.takeovers());
+        }
+        (sender == self.sweeper.0).then(|| first_sweeper(&self.signed))
     }
 
     /// Keeps only what it takes to pass up late receipts. `None` if none can come this way.
@@ -166,15 +185,16 @@ impl RelayedSweep {
     ) -> bool {
         replies.retain(|reply| self.admit(child, reply, view.relay).is_some());
         let is_verified = |verified: &HashSet<_>, reply: &Reply| match &reply.content {
-            Content::Receipts { .. } | Content::Rejected { .. } => true,
-            Content::Witnesses { query, report } => verified.contains(&fingerprint(*query, report)),
+            Content::Receipts { .. } | Content::Rejected { .. } | Content::Text { .. } => true,
+            Content::Witnesses { query, report } => verified.contains(&fingerprint(query, report)),
         };
         let claim = |reply: &Reply| {
             let Content::Witnesses { query, report } = &reply.content else { return None };
-            let digest = self.signed.query(*query)?.digest();
+            (query.later.len() < WITNESSES_PER_REPORT).then_some(())?;
+            let digest = query.try_map(|it| Some(self.signed.query(it)?.digest()))?;
             let text = report.signed_bytes(&digest, |it| view.agent_key(it))?;
             let claim = (view.relay_key(report.relay)?, text, report.signature);
-            Some((fingerprint(*query, report), claim))
+            Some((fingerprint(query, report), claim))
         };
         let new = replies.iter().filter(|it| !is_verified(&self.verified, it));
         let (new, claims): (Vec<_>, Vec<_>) = new.filter_map(claim).unzip();
@@ -184,12 +204,12 @@ impl RelayedSweep {
             if let Content::Witnesses { query, report } = &reply.content
                 && !is_verified(&self.verified, reply)
             {
-                reply.content = Content::Rejected { query: *query, report: report.clone() };
+                reply.content = Content::Rejected { query: query.clone(), report: report.clone() };
                 while reply.route.pop().is_some_and(|last| last != child) {}
                 reply.route.push(child);
             }
             let Content::Rejected { query, report } = &reply.content else { return true };
-            self.rejected.insert((reply.route.clone(), fingerprint(*query, report)))
+            self.rejected.insert((reply.route.clone(), fingerprint(query, report)))
         });
 
         let has_any = !replies.is_empty();
@@ -205,11 +225,11 @@ impl RelayedSweep {
         let quota = self.quotas.get_mut(&(child, self.above(own, &reply.route)?))?;
         quota.replies = quota.replies.checked_sub(1)?;
         reply.route.windows(2).any(|hop| hop == [own, child]).then_some(())?;
-        if !matches!(reply.content, Content::Receipts { .. }) {
+        if !matches!(reply.content, Content::Receipts { .. } | Content::Text { .. }) {
             quota.reports = quota.reports.checked_sub(1)?;
         }
         match &reply.content {
-            Content::Receipts { .. } => true,
+            Content::Receipts { .. } | Content::Text { .. } => true,
             Content::Witnesses { report, .. } => reply.route.last() == Some(&report.relay),
             // No relay rejects a report of its own.
             Content::Rejected { .. } => reply.route.last() != Some(&child),
@@ -229,6 +249,7 @@ impl RelayedSweep {
         self.send_at = None;
         let asked = |it: &Reply| if it.route[0] == own { it.last_copies } else { it.copies };
         for (above, mut replies) in std::mem::take(&mut self.replies) {
+            let above = if let Above::Querier(_) = above { self.sweeper.0 } else { above };
             let Some(link) = links.above(above) else { continue };
             let key = if let Above::Querier(_) = above { self.order_key } else { link.key };
             replies.sort_by_key(asked);
@@ -246,7 +267,7 @@ impl RelayedSweep {
     pub fn above(&self, own: RelayId, route: &Route) -> Option<Above> {
         Some(match route.iter().position(|&relay| relay == own)?.checked_sub(1) {
             Some(before) => Above::Parent(route[before].0),
-            None => Above::Querier(self.signed.sweep.serial.querier.0.into()),
+            None => first_sweeper(&self.signed),
         })
     }
 
@@ -257,12 +278,17 @@ impl RelayedSweep {
     }
 }
 
+fn first_sweeper(signed: &SignedSweep) -> Above {
+    Above::Querier(signed.sweep.serial.querier.0.into())
+}
+
 impl Quota {
     /// Each host may be reported as news, and again in reply to the order. One more report is
     /// allowed, so that an invented report reaches the querier and convicts its author.
     fn grant(&mut self, work: &Work) {
         let (receipts, witnesses) = match work {
             Work::Receipts { expected, absent, .. } => ((*expected | *absent).len(), 0),
+            Work::Texts(all) => (all.iter().map(|it| it.1.each_query().count()).sum(), 0),
             Work::Witnesses(all) => {
                 (0, all.iter().map(|(_, it)| it.queries.count_ones() as usize).sum())
             }
@@ -272,7 +298,7 @@ impl Quota {
     }
 }
 
-fn fingerprint(query: u8, report: &Report) -> blake3::Hash {
+fn fingerprint(query: &PerWitness<u8>, report: &Report) -> blake3::Hash {
     blake3::hash(&postcard::to_stdvec(&(query, report)).expect("a report always encodes"))
 }
 

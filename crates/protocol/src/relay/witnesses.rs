@@ -3,10 +3,13 @@
 use std::collections::BTreeMap;
 
 use tallyproof_registry::{RelayView, Signature, verify_each};
-use tallyproof_sketch::{QueryMask, Report, Seal, Witness};
+use tallyproof_sketch::{PerWitness, QueryMask, Report, Seal, Witness};
 
 use super::job::{Context, Wanted};
-use crate::wire::{Content, Request, Seats, SignedSweep, WitnessRequest, witnesses_per_report};
+use crate::wire::{
+    Content, Request, Seats, SignedSweep, WITNESSES_PER_REPORT, WitnessRequest,
+    witnesses_per_report,
+};
 
 #[derive(Default)]
 pub struct Witnesses {
@@ -18,8 +21,8 @@ pub struct Witnesses {
     answered: BTreeMap<u8, QueryMask>,
     /// Witnesses that have yet to be verified and reported, each with its query and seat.
     news: Vec<(u8, u8, Witness)>,
-    /// Each report with its query and seats, kept so that it need not be signed again.
-    reports: Vec<(u8, Seats, Report)>,
+    /// Each report with the query and seat of each of its witnesses, kept so that it need not be signed again.
+    reports: Vec<(Vec<(u8, u8)>, Content)>,
 }
 
 impl Witnesses {
@@ -37,7 +40,7 @@ impl Witnesses {
         new
     }
 
-    /// Takes a requested witness. Even if it turns out invalid, it is not requested again.
+    /// Takes a witness that any round has requested. Even if it turns out invalid, it is not requested again.
     pub fn take_witness(
         &mut self,
         (seat, query): (u8, u8),
@@ -45,7 +48,8 @@ impl Witnesses {
         signature: Signature,
         cx: &Context<'_>,
     ) -> Option<()> {
-        let bit = self.unanswered(seat) & QueryMask::checked_shl(1, query.into())?;
+        let owed = self.ordered.get(&seat)? & !self.answered.get(&seat).unwrap_or(&0);
+        let bit = owed & QueryMask::checked_shl(1, query.into())?;
         (bit != 0).then_some(())?;
         *self.answered.entry(seat).or_default() |= bit;
         let agent = cx.part.link(seat)?.agent;
@@ -64,32 +68,35 @@ impl Witnesses {
 
     /// The reports that hold any of these witnesses.
     pub fn reported(&self, requests: &[(u8, WitnessRequest)]) -> Vec<Content> {
-        let is_requested = |&&(query, seats, _): &&(u8, Seats, Report)| {
-            requests
-                .iter()
-                .any(|&(seat, it)| seats.contains(seat) && (it.queries >> query) & 1 == 1)
+        let is_requested = |&(query, seat): &(u8, u8)| {
+            requests.iter().any(|it| it.0 == seat && (it.1.queries >> query) & 1 == 1)
         };
-        self.reports.iter().filter(is_requested).map(content).collect()
+        let wanted = self.reports.iter().filter(|it| it.0.iter().any(is_requested));
+        wanted.map(|it| it.1.clone()).collect()
     }
 
-    /// Signs reports of the witnesses that have come since the last call.
+    /// Signs reports of the witnesses that have come since the last call, whatever their queries.
     pub fn news(&mut self, cx: &Context<'_>) -> Vec<Content> {
         let Some((key, view)) = cx.signer else { return Vec::new() };
         let (mut news, known) =
             (valid(std::mem::take(&mut self.news), cx.sweep, view), self.reports.len());
         news.sort_unstable();
-        for of_query in news.chunk_by(|a, b| a.0 == b.0) {
-            for some in of_query.chunks(witnesses_per_report(of_query.iter().map(|it| &it.2))) {
-                let (query, witnesses) = (some[0].0, some.iter().map(|it| it.2).collect());
-                let report = cx.sweep.query(query).and_then(|it| {
-                    let agent_key = |agent| view.agent_key(agent);
-                    Report::sign(key, &it.digest(), cx.relay, witnesses, agent_key)
-                });
-                let seats = some.iter().map(|it| it.1).collect();
-                self.reports.extend(report.map(|report| (query, seats, report)));
-            }
+        let mut rest = &news[..];
+        while !rest.is_empty() {
+            let next = rest.iter().take(WITNESSES_PER_REPORT).map(|it| &it.2);
+            let some;
+            (some, rest) = rest.split_at(witnesses_per_report(next).min(rest.len()));
+            let content = PerWitness::new(some.iter().map(|it| it.0)).and_then(|query| {
+                let digest = query.try_map(|it| Some(cx.sweep.query(it)?.digest()))?;
+                let witnesses = some.iter().map(|it| it.2).collect();
+                let report =
+                    Report::sign(key, &digest, cx.relay, witnesses, |it| view.agent_key(it))?;
+                Some(Content::Witnesses { query, report })
+            });
+            self.reports
+                .extend(content.map(|it| (some.iter().map(|it| (it.0, it.1)).collect(), it)));
         }
-        self.reports[known..].iter().map(content).collect()
+        self.reports[known..].iter().map(|it| it.1.clone()).collect()
     }
 
     fn unanswered(&self, seat: u8) -> QueryMask {
@@ -110,8 +117,4 @@ fn valid(
     };
     let (news, claims): (Vec<_>, Vec<_>) = news.into_iter().filter_map(with_claim).unzip();
     news.into_iter().zip(verify_each(&claims)).filter(|it| it.1).map(|it| it.0).collect()
-}
-
-fn content((query, _, report): &(u8, Seats, Report)) -> Content {
-    Content::Witnesses { query: *query, report: report.clone() }
 }

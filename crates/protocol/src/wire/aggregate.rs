@@ -1,5 +1,6 @@
 use serde::{Deserialize, Serialize};
-use tallyproof_sketch::{Ciphertext, Receipt};
+use tallyproof_registry::Bytes;
+use tallyproof_sketch::{Ciphertext, Fingerprint, Fingerprints, Receipt};
 
 use super::Seats;
 
@@ -9,6 +10,8 @@ const MAX_BITS: usize = 8 * 1024;
 /// A seat, and its run.
 const RUN_BYTES: usize = 5;
 
+const FINGERPRINT_BYTES: usize = size_of::<Fingerprint>();
+
 /// The receipts of some seats of one part, with their tags XORed into one.
 ///
 /// Only a querier can check an aggregate, and only as a whole. A tag that is XORed in twice cancels
@@ -17,8 +20,9 @@ const RUN_BYTES: usize = 5;
 #[serde(try_from = "Packed", into = "Packed")]
 pub struct Aggregate {
     seats: Seats,
-    /// In order of seat.
-    ciphertexts: Vec<Ciphertext>,
+    /// The two parts of the ciphertexts, in order of seat. Every seat has as many fingerprints.
+    verdicts: Vec<u128>,
+    fingerprints: Vec<Fingerprint>,
     /// The seats whose receipts name their runs, in order.
     runs: Vec<(u8, u32)>,
     pub tag: u64,
@@ -29,9 +33,10 @@ pub struct Aggregate {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Packed {
     pub seats: Seats,
-    /// How many bits each ciphertext takes in `bits`, which are filled lowest first. The runs follow
-    /// them there, and so take no room if there are none.
-    width: u8,
+    /// Its low byte is how many bits each host's verdicts take in `bits`, which are filled lowest first.
+    /// Its high byte is how many fingerprints each host has. Those follow in `bits`, and then the runs,
+    /// so neither takes room if there are none.
+    width: u16,
     bits: Vec<u8>,
     #[serde(with = "postcard::fixint::be")]
     tag: u64,
@@ -44,9 +49,9 @@ impl Aggregate {
         aggregate
     }
 
-    /// How many hosts' receipts one aggregate holds, in a sweep of this many queries.
-    pub fn capacity(queries: usize) -> usize {
-        MAX_BITS / (2 * queries.max(1))
+    /// How many receipts of so many bits one aggregate holds.
+    pub fn capacity(receipt_bits: usize) -> usize {
+        MAX_BITS / receipt_bits.max(1)
     }
 
     pub fn seats(&self) -> Seats {
@@ -55,7 +60,15 @@ impl Aggregate {
 
     /// Each seat with its ciphertext, in order.
     pub fn iter(&self) -> impl Iterator<Item = (u8, Ciphertext)> {
-        self.seats.iter().zip(self.ciphertexts.iter().copied())
+        self.seats.iter().zip(&self.verdicts).enumerate().map(|(at, (seat, &verdicts))| {
+            let fingerprints = self.fingerprints_at(at).iter().copied().collect();
+            (seat, Ciphertext { verdicts, fingerprints })
+        })
+    }
+
+    fn fingerprints_at(&self, position: usize) -> &[Fingerprint] {
+        let each = self.fingerprints.len() / self.verdicts.len().max(1);
+        &self.fingerprints[each * position..][..each]
     }
 
     pub fn run_of(&self, seat: u8) -> Option<u32> {
@@ -64,11 +77,15 @@ impl Aggregate {
 
     /// Returns false, and changes nothing, if it has that seat already or is full.
     pub fn insert(&mut self, seat: u8, receipt: Receipt) -> bool {
+        let Ciphertext { verdicts, fingerprints } = receipt.ciphertext;
         let is_taken = !self.seats.contains(seat)
-            && self.has_room_for(&[receipt.ciphertext], receipt.run.iter().len());
+            && self.has_room_for(&[verdicts], fingerprints.len(), receipt.run.iter().len());
         if is_taken {
             self.add_runs(receipt.run.map(|run| (seat, run)));
-            self.ciphertexts.insert(self.seats.position(seat), receipt.ciphertext);
+            let position = self.seats.position(seat);
+            let start = position * fingerprints.len();
+            self.verdicts.insert(position, verdicts);
+            self.fingerprints.splice(start..start, fingerprints.iter().copied());
             self.seats.insert(seat);
             self.tag ^= receipt.tag;
         }
@@ -78,15 +95,18 @@ impl Aggregate {
     /// Returns false, and changes nothing, if the two share a seat or are too large together.
     pub fn merge(&mut self, other: &Self) -> bool {
         let is_taken = (self.seats & other.seats).is_empty()
-            && self.has_room_for(&other.ciphertexts, other.runs.len());
+            && self.has_room_for(&other.verdicts, other.fingerprints.len(), other.runs.len());
         if is_taken {
             self.add_runs(other.runs.iter().copied());
-            let mut by_seat = [0; 256];
-            self.iter()
-                .chain(other.iter())
-                .for_each(|(seat, text)| by_seat[usize::from(seat)] = text);
-            self.seats |= other.seats;
-            self.ciphertexts = self.seats.iter().map(|seat| by_seat[usize::from(seat)]).collect();
+            let (seats, mut taken) = (self.seats | other.seats, [0, 0]);
+            let (mut verdicts, mut fingerprints) = (Vec::with_capacity(seats.len()), Vec::new());
+            for side in seats.iter().map(|seat| usize::from(other.seats.contains(seat))) {
+                let from = [&*self, other][side];
+                verdicts.push(from.verdicts[taken[side]]);
+                fingerprints.extend(from.fingerprints_at(taken[side]));
+                taken[side] += 1;
+            }
+            (self.seats, self.verdicts, self.fingerprints) = (seats, verdicts, fingerprints);
             self.tag ^= other.tag;
         }
         is_taken
@@ -97,29 +117,32 @@ impl Aggregate {
         self.runs.sort_unstable();
     }
 
-    fn has_room_for(&self, more: &[Ciphertext], runs: usize) -> bool {
-        let width = width(&self.ciphertexts).max(width(more));
-        (self.ciphertexts.len() + more.len()) * width as usize
-            + (self.runs.len() + runs) * 8 * RUN_BYTES
-            <= MAX_BITS
+    /// Receipts with another number of fingerprints are a stolen agent's, and find no room.
+    fn has_room_for(&self, more: &[u128], fingerprints: usize, runs: usize) -> bool {
+        let width = width(&self.verdicts).max(width(more));
+        let bits = (self.verdicts.len() + more.len()) * width as usize
+            + (self.fingerprints.len() + fingerprints) * 8 * FINGERPRINT_BYTES
+            + (self.runs.len() + runs) * 8 * RUN_BYTES;
+        bits <= MAX_BITS
+            && self.fingerprints.len() * more.len() == fingerprints * self.verdicts.len()
     }
 }
 
-fn width(ciphertexts: &[Ciphertext]) -> u32 {
-    Ciphertext::BITS - ciphertexts.iter().fold(0, |all, text| all | text).leading_zeros()
+fn width(verdicts: &[u128]) -> u32 {
+    u128::BITS - verdicts.iter().fold(0, |all, text| all | text).leading_zeros()
 }
 
-/// A ciphertext is packed in two halves, so that each fits a buffer beside part of a byte.
+/// A host's verdicts are packed in two halves, so that each fits a buffer beside part of a byte.
 fn halves(width: u32) -> [u32; 2] {
     [width.min(64), width.saturating_sub(64)]
 }
 
 impl From<Aggregate> for Packed {
-    fn from(Aggregate { seats, ciphertexts, runs, tag }: Aggregate) -> Self {
-        let width = width(&ciphertexts);
-        let mut bits = Vec::with_capacity((ciphertexts.len() * width as usize).div_ceil(8));
+    fn from(Aggregate { seats, verdicts, fingerprints, runs, tag }: Aggregate) -> Self {
+        let (width, each) = (width(&verdicts), fingerprints.len() / verdicts.len().max(1));
+        let mut bits = Vec::with_capacity((verdicts.len() * width as usize).div_ceil(8));
         let (mut buffer, mut filled) = (0_u128, 0);
-        for text in ciphertexts {
+        for text in verdicts {
             for (half, width) in [text as u64, (text >> 64) as u64].into_iter().zip(halves(width)) {
                 (buffer, filled) = (buffer | u128::from(half) << filled, filled + width);
                 while filled >= 8 {
@@ -129,10 +152,11 @@ impl From<Aggregate> for Packed {
             }
         }
         bits.extend((filled > 0).then_some(buffer as u8));
+        bits.extend(fingerprints.iter().flat_map(|it| it.0));
         bits.extend(
             runs.iter().flat_map(|(seat, run)| [*seat].into_iter().chain(run.to_be_bytes())),
         );
-        Self { seats, width: width as u8, bits, tag }
+        Self { seats, width: u16::from_le_bytes([width as u8, each as u8]), bits, tag }
     }
 }
 
@@ -140,15 +164,17 @@ impl TryFrom<Packed> for Aggregate {
     type Error = &'static str;
 
     fn try_from(Packed { seats, width, bits, tag }: Packed) -> Result<Self, Self::Error> {
-        let used = seats.len() * usize::from(width);
-        let (bits, (runs, rest)) = match bits.split_at_checked(used.div_ceil(8)) {
-            Some((texts, runs))
-                if u32::from(width) <= Ciphertext::BITS && 8 * bits.len() <= MAX_BITS =>
-            {
-                (texts, runs.as_chunks::<RUN_BYTES>())
-            }
-            _ => return Err("an aggregate's bits do not fit its seats"),
-        };
+        let [width, each] = width.to_le_bytes();
+        let verdicts_end = (seats.len() * usize::from(width)).div_ceil(8);
+        let runs_start = verdicts_end + seats.len() * usize::from(each) * FINGERPRINT_BYTES;
+        if u32::from(width) > u128::BITS
+            || usize::from(each) > Fingerprints::MAX
+            || !(runs_start..=MAX_BITS / 8).contains(&bits.len())
+        {
+            return Err("an aggregate's bits do not fit its seats");
+        }
+        let fingerprints = bits[verdicts_end..runs_start].as_chunks().0.iter().copied().map(Bytes);
+        let (runs, rest) = bits[runs_start..].as_chunks::<RUN_BYTES>();
         let runs =
             Vec::from_iter(runs.iter().map(|&[seat, run @ ..]| (seat, u32::from_be_bytes(run))));
         if !rest.is_empty()
@@ -168,8 +194,8 @@ impl TryFrom<Packed> for Aggregate {
             text
         };
         let [low, high] = halves(width.into());
-        let ciphertexts = (0..seats.len()).map(|_| half(low) | half(high) << 64).collect();
-        Ok(Self { seats, ciphertexts, runs, tag })
+        let verdicts = (0..seats.len()).map(|_| half(low) | half(high) << 64).collect();
+        Ok(Self { seats, verdicts, fingerprints: fingerprints.collect(), runs, tag })
     }
 }
 
@@ -181,10 +207,10 @@ mod tests {
 
     use super::*;
 
-    fn fold(receipts: &[(u8, Ciphertext, u64)]) -> Aggregate {
+    fn fold(receipts: &[(u8, u128, u64)]) -> Aggregate {
         let mut aggregate = Aggregate::default();
         for &(seat, ciphertext, tag) in receipts {
-            aggregate.insert(seat, Receipt { ciphertext, tag, run: None });
+            aggregate.insert(seat, Receipt { ciphertext: ciphertext.into(), tag, run: None });
         }
         aggregate
     }
@@ -195,12 +221,33 @@ mod tests {
             let receipts =
                 Vec::from_iter((0..=255).map(|seat| (seat, !0 >> (128 - 2 * queries), 1)));
             let mut full = fold(&receipts);
-            assert_eq!(full.seats().len(), Aggregate::capacity(queries));
+            assert_eq!(full.seats().len(), Aggregate::capacity(2 * queries));
             assert!(!full.merge(&fold(&receipts[255..])));
 
             full.seats.insert(255);
-            full.ciphertexts.push(0);
+            full.verdicts.push(0);
             assert!(Aggregate::try_from(Packed::from(full)).is_err());
+        }
+    }
+
+    #[test]
+    fn each_seat_keeps_its_fingerprints_through_merging_and_the_wire_up_to_the_capacity() {
+        let receipt = |seat: u8, each: u8| {
+            let fingerprints = (0..each).map(|n| Bytes([seat, n, 0, 0, 0, 0, 0, 1])).collect();
+            Receipt { ciphertext: Ciphertext { verdicts: 3, fingerprints }, tag: 1, run: None }
+        };
+        for each in 1..=Fingerprints::MAX as u8 {
+            let capacity = Aggregate::capacity(2 + 64 * usize::from(each)) as u8;
+            let [mut whole, mut odd] = <[Aggregate; 2]>::default();
+            for seat in (0..capacity).rev() {
+                if seat % 2 == 0 { &mut whole } else { &mut odd }.insert(seat, receipt(seat, each));
+            }
+            assert!(!whole.insert(255, receipt(255, each - 1)) && whole.merge(&odd));
+            assert!(!whole.insert(255, receipt(255, each)));
+            let read = Aggregate::try_from(Packed::from(whole)).unwrap();
+            assert!(
+                read.iter().eq((0..capacity).map(|seat| (seat, receipt(seat, each).ciphertext)))
+            );
         }
     }
 
@@ -211,7 +258,7 @@ mod tests {
         ) {
             let [mut whole, mut odd, mut bare] = <[Aggregate; 3]>::default();
             for (&seat, &run) in runs.iter().rev() {
-                let receipt = Receipt { ciphertext: 3, tag: 1, run };
+                let receipt = Receipt { ciphertext: 3.into(), tag: 1, run };
                 if seat % 2 == 0 { &mut whole } else { &mut odd }.insert(seat, receipt);
                 bare.insert(seat, Receipt { run: None, ..receipt });
             }
@@ -225,7 +272,7 @@ mod tests {
         }
 
         #[test]
-        fn any_aggregate_survives_the_wire(mut receipts: Vec<(u8, Ciphertext, u64)>, width in 0..=128_u32) {
+        fn any_aggregate_survives_the_wire(mut receipts: Vec<(u8, u128, u64)>, width in 0..=128_u32) {
             receipts.iter_mut().for_each(|receipt| receipt.1 = receipt.1.unbounded_shr(128 - width));
             let bytes = postcard::to_stdvec(&fold(&receipts)).unwrap();
             prop_assert_eq!(postcard::from_bytes(&bytes), Ok(fold(&receipts)));

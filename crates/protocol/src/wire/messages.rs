@@ -6,7 +6,7 @@ use arrayvec::ArrayVec;
 use constant_time_eq::constant_time_eq;
 use serde::{Deserialize, Serialize};
 use tallyproof_registry::{Bytes, FleetKeys, PublicKey, RelayId, SecretKey, Signature};
-use tallyproof_sketch::{Digest, QueryMask, Receipt, Report, Seal, Token, Witness};
+use tallyproof_sketch::{Digest, PerWitness, QueryMask, Receipt, Report, Seal, Token, Witness};
 
 use super::{
     Aggregate, Knock, LinkKey, Mac, PartId, Seats, SignedSweep, SweepId, Want, split_to_fit,
@@ -104,6 +104,8 @@ pub enum Work {
     },
     /// A long list comes in several orders of one round.
     Witnesses(Vec<(u8, WitnessRequest)>),
+    /// The same for the texts of their values.
+    Texts(Vec<(u8, WitnessRequest)>),
 }
 
 /// How a relay gathers receipts.
@@ -121,7 +123,7 @@ pub enum Method {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WitnessRequest {
-    /// A bit for each query of the sweep in which the agent is to testify.
+    /// A bit for each query of the sweep in which the agent is to testify, or to send its text.
     pub queries: QueryMask,
     pub token: Token,
 }
@@ -224,6 +226,7 @@ pub enum Request {
     Witness(WitnessRequest),
     /// A receipt that names its run.
     NamedReceipt,
+    Text(WitnessRequest),
 }
 
 /// From a collector to its segment.
@@ -275,6 +278,13 @@ pub enum FromAgent {
     /// Only to a querier.
     Knock(Knock),
     Want(Want),
+    /// The text of its value, encrypted for the querier.
+    Text {
+        sweep: SweepId,
+        query: u8,
+        text: Vec<u8>,
+        echo: Stamp,
+    },
 }
 
 /// From a relay to the relay or querier above it. A querier reads its aggregates as `Packed`.
@@ -305,14 +315,20 @@ pub enum Content<A = Aggregate> {
     },
     /// The route's last relay has verified these witnesses, and signed that it did.
     Witnesses {
-        query: u8,
+        query: PerWitness<u8>,
         report: Report,
     },
     /// A report that the route's last relay sent, and whose signature its parent found false or had
     /// not the keys to check. It serves only to blame.
     Rejected {
-        query: u8,
+        query: PerWitness<u8>,
         report: Report,
+    },
+    Text {
+        part: PartId,
+        seat: u8,
+        query: u8,
+        text: Vec<u8>,
     },
 }
 
@@ -331,12 +347,19 @@ impl FromAgent {
     /// The sweep that it answers, and the stamp that it echoes.
     pub fn answers(&self) -> Option<(SweepId, Option<Stamp>)> {
         match *self {
-            Self::Receipt { sweep, echo, .. } | Self::Witness { sweep, echo, .. } => {
-                Some((sweep, Some(echo)))
-            }
+            Self::Receipt { sweep, echo, .. }
+            | Self::Witness { sweep, echo, .. }
+            | Self::Text { sweep, echo, .. } => Some((sweep, Some(echo))),
             Self::Collected { sweep, echo, .. } => Some((sweep, echo)),
             _ => None,
         }
+    }
+}
+
+impl WitnessRequest {
+    pub fn each_query(self) -> impl Iterator<Item = u8> {
+        let end = QueryMask::BITS - self.queries.leading_zeros();
+        (0..end as u8).filter(move |query| (self.queries >> query) & 1 == 1)
     }
 }
 

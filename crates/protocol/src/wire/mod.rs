@@ -7,8 +7,10 @@ mod direct;
 mod frame;
 mod messages;
 mod moved;
+mod page;
 mod prompt;
 mod questions;
+mod rounds;
 mod seats;
 mod sweep;
 
@@ -23,7 +25,9 @@ pub use messages::{
     Turn, Up, WITNESSES_PER_REPORT, WitnessRequest, Work, split_requests, witnesses_per_report,
 };
 pub use moved::MovedStore;
+pub use page::{Line, Page};
 pub use prompt::{Errand, Prompt};
 pub use questions::{Contents, MAX_PACKED_BYTES, QuestionText};
+pub use rounds::MAX_TAKEOVERS;
 pub use seats::{PartId, Seats};
 pub use sweep::{SignedSweep, Sweep, SweepId};

@@ -1,6 +1,6 @@
 //! What a sweep encrypts: the hint of content, the questions in DEFLATE (RFC 1951), the tags of
-//! the indicators that they read, their errands, periods and lists, and zeros. A later field
-//! must read zeros as "none".
+//! the indicators that they read, their errands, periods and lists, which are monitors' checks, and
+//! zeros. A later field must read zeros as "none".
 //!
 //! Questions have most of their words in common. Their text goes to every store several times, so
 //! its size decides both how many share a datagram and what each costs a narrow uplink.
@@ -8,10 +8,10 @@
 use miniz_oxide::{deflate::compress_to_vec, inflate::decompress_to_vec_with_limit};
 use serde::{Deserialize, Serialize};
 use tallyproof_registry::Bytes;
-use tallyproof_sketch::{AskOptions, ListVersion, Verdicts};
+use tallyproof_sketch::{AskOptions, Fingerprints, ListVersion, Verdicts};
 
 use super::{
-    Prompt,
+    Line, Prompt,
     content::Hint,
     definitions::{Definitions, Tag, tagged_texts},
 };
@@ -50,6 +50,10 @@ struct Packed {
     errands: Vec<(u8, Vec<u8>)>,
     /// Only of the queries that have a period or a list.
     terms: Vec<Terms>,
+    /// How many of the queries, at the end, are monitors' checks.
+    checks: u8,
+    /// The pages that hold some questions' texts.
+    pages: Vec<OnPage>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -58,6 +62,31 @@ struct Terms {
     since_s: Option<u32>,
     /// Each list's version and digest. Its name is among the texts, where it compresses well.
     lists: Vec<(u32, Bytes<16>)>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct OnPage {
+    page: Bytes<16>,
+    /// Each query's position, and the number of its line.
+    lines: Vec<(u8, u16)>,
+}
+
+impl OnPage {
+    fn all(prompts: &[&Prompt]) -> Vec<Self> {
+        let mut lines =
+            Vec::from_iter((0..).zip(prompts).filter_map(|(at, it)| Some((at, it.line?))));
+        lines.sort_by_key(|it| it.1.page.0);
+        let on_page = |all: &[(u8, Line)]| Self {
+            page: all[0].1.page,
+            lines: all.iter().map(|&(at, line)| (at, line.number)).collect(),
+        };
+        lines.chunk_by(|a, b| a.1.page == b.1.page).map(on_page).collect()
+    }
+
+    fn line_of(&self, query: usize) -> Option<Line> {
+        let &(_, number) = self.lines.iter().find(|it| usize::from(it.0) == query)?;
+        Some(Line { page: self.page, number })
+    }
 }
 
 impl Terms {
@@ -69,11 +98,13 @@ impl Terms {
 }
 
 /// One question of a sweep, decrypted.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct QuestionText {
     pub prompt: Prompt,
     /// Whether its errand is of a later release.
     pub has_unknown_errand: bool,
+    /// Whether a monitor asks it.
+    pub is_check: bool,
     /// For its `where` and its `group_by`, if they may read indicators.
     tags: [Option<Tag>; 2],
 }
@@ -92,8 +123,13 @@ impl QuestionText {
 /// Whether one sweep can carry all of these, whatever its hint.
 pub fn fit(prompts: &[&Prompt]) -> bool {
     prompts.len() <= Verdicts::MAX_QUERIES
+        && grouped(prompts) <= Fingerprints::MAX
         && text(prompts).len() <= MAX_TEXT_BYTES
         && pack(prompts, Hint::LONGEST, |_| Tag::default()).len() <= MAX_PACKED_BYTES
+}
+
+pub fn grouped(prompts: &[&Prompt]) -> usize {
+    prompts.iter().filter(|it| it.options.needs_fingerprints()).count()
 }
 
 pub fn encode(Contents { prompts, hint, definitions }: Contents<'_>) -> Vec<u8> {
@@ -114,6 +150,8 @@ fn pack(prompts: &[&Prompt], hint: Hint, tag: impl Fn(&str) -> Tag) -> Vec<u8> {
             .collect(),
         errands: (0..).zip(prompts).filter_map(errand).collect(),
         terms: (0..).zip(prompts).filter_map(Terms::of).collect(),
+        checks: prompts.iter().rev().take_while(|it| it.check.is_some()).count() as u8,
+        pages: OnPage::all(prompts),
     };
     let mut bytes = postcard::to_stdvec(&packed).expect("bytes always encode");
     bytes.resize(bytes.len().next_multiple_of(PADDING_BYTES).max(2 * PADDING_BYTES), 0);
@@ -121,9 +159,11 @@ fn pack(prompts: &[&Prompt], hint: Hint, tag: impl Fn(&str) -> Tag) -> Vec<u8> {
 }
 
 pub fn decode(bytes: &[u8]) -> Option<(Vec<QuestionText>, Hint)> {
-    let Packed { hint, deflated, tags, errands, terms } = postcard::from_bytes(bytes).ok()?;
+    let Packed { hint, deflated, tags, errands, terms, checks, pages } =
+        postcard::from_bytes(bytes).ok()?;
     let (text, mut tags) =
         (decompress_to_vec_with_limit(&deflated, MAX_TEXT_BYTES).ok()?, tags.into_iter());
+    let first_check = text.iter().filter(|&&it| it == END).count().checked_sub(checks.into())?;
     let question = |(at, bytes): (usize, &[u8])| {
         let mut names = bytes.split(|&it| it == LIST);
         let mut texts =
@@ -147,9 +187,10 @@ pub fn decode(bytes: &[u8]) -> Option<(Vec<QuestionText>, Hint)> {
             lists,
             patience: None,
         };
-        let prompt = Prompt { expression, options, errand };
+        let line = pages.iter().find_map(|it| it.line_of(at));
+        let prompt = Prompt { expression, options, errand, line, check: None };
         let tags = tagged_texts(&prompt.wording()).map(|text| text.and_then(|_| tags.next()));
-        Some(QuestionText { prompt, has_unknown_errand, tags })
+        Some(QuestionText { prompt, has_unknown_errand, is_check: at >= first_check, tags })
     };
     let questions = text.strip_suffix(&[END])?.split(|&it| it == END).enumerate().map(question);
     Some((questions.collect::<Option<_>>()?, hint))
@@ -157,8 +198,8 @@ pub fn decode(bytes: &[u8]) -> Option<(Vec<QuestionText>, Hint)> {
 
 fn text(prompts: &[&Prompt]) -> Vec<u8> {
     let mut text = Vec::new();
-    for Prompt { expression, options, .. } in prompts {
-        text.extend(expression.as_bytes());
+    for Prompt { expression, options, line, .. } in prompts {
+        text.extend(expression.bytes().filter(|_| line.is_none()));
         if let Some(group_by) = &options.group_by {
             text.push(GROUP_BY);
             text.extend(group_by.as_bytes());
@@ -201,7 +242,8 @@ mod tests {
 
     #[test]
     fn an_errand_of_a_later_release_spoils_only_its_own_question() {
-        let prompts = [&Prompt::trial(), &Prompt::trial(), &"true // on trial".into()];
+        let errand = Prompt::with_errand("true", crate::Errand::Why([0; 16]));
+        let prompts = [&errand, &errand, &"true // why".into()];
         let bytes = pack(&prompts, Hint::default(), |_| Tag::default());
         let mut packed: Packed = postcard::from_bytes(&bytes).unwrap();
         packed.errands[0].1 = vec![100, 1, 2];

@@ -1,7 +1,7 @@
 use std::ops::{BitAnd, BitOr, BitOrAssign, Sub, SubAssign};
 
 use arrayvec::ArrayVec;
-use serde::{Deserialize, Deserializer, Serialize, de};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use tallyproof_registry::StoreId;
 
 const BITMAP_BYTES: usize = 32;
@@ -25,8 +25,7 @@ impl PartId {
 ///
 /// On the wire it is a list of the seats at which membership flips, or a 32-byte bitmap if the list
 /// would be as long or longer.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
-#[serde(into = "ArrayVec<u8, BITMAP_BYTES>")]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Seats([u64; 4]);
 
 impl Seats {
@@ -43,7 +42,8 @@ impl Seats {
     }
 
     pub fn len(self) -> usize {
-        self.0.iter().map(|word| word.count_ones() as usize).sum()
+        // Most sets are empty, and the oldest processors that we run on cannot count bits at once.
+        if self.is_empty() { 0 } else { self.0.iter().map(|word| word.count_ones() as usize).sum() }
     }
 
     pub fn is_empty(self) -> bool {
@@ -129,6 +129,12 @@ impl From<Seats> for ArrayVec<u8, BITMAP_BYTES> {
             ..BITMAP_BYTES => changes.iter().collect(),
             _ => words.into_iter().flat_map(u64::to_le_bytes).collect(),
         }
+    }
+}
+
+impl Serialize for Seats {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_bytes(&ArrayVec::from(*self))
     }
 }
 

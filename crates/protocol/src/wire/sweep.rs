@@ -1,7 +1,7 @@
 use chacha20::{ChaCha20, KeyIvInit, cipher::StreamCipher};
 use serde::{Deserialize, Serialize};
-use tallyproof_registry::{Bytes, PublicKey, Secret, SecretKey};
-use tallyproof_sketch::{Digest, Query, Serial, Verdicts};
+use tallyproof_registry::{Bytes, PublicKey, Secret, SecretKey, Signature};
+use tallyproof_sketch::{Digest, Fingerprint, Fingerprints, Query, Serial, Verdicts};
 
 use super::{Contents, Hint, MovedStore, Prompt, QuestionText, questions};
 
@@ -17,7 +17,7 @@ pub type SweepId = Bytes<8>;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sweep {
     pub serial: Serial,
-    /// The ledger's term, by which relays tell the present leader's sweeps from recordings.
+    /// Its sweeper's epoch, by which relays tell present sweeps from recordings.
     pub term: u32,
     /// How many sweeps before this one the querier's oldest open one is, up to 255.
     pub open_behind: u8,
@@ -28,6 +28,9 @@ pub struct Sweep {
     pub moved: Vec<MovedStore>,
     /// The questions, compressed and encrypted for the agents. The signature covers them.
     pub questions: Vec<u8>,
+    /// How many of the queries have a fingerprint in each receipt. It is appended unless it is 0.
+    #[serde(skip)]
+    pub grouped: u8,
 }
 
 /// A sweep and the bytes that carry it, which end in a signature that may not have been checked.
@@ -60,6 +63,7 @@ impl Sweep {
             queries: contents.prompts.len() as u8,
             moved: Vec::new(),
             questions: questions::encode(contents),
+            grouped: questions::grouped(contents.prompts) as u8,
         };
         sweep.questions = sweep.apply_keystream(question_secret);
         sweep
@@ -78,6 +82,11 @@ impl Sweep {
 
     pub fn queries(&self) -> usize {
         self.queries.into()
+    }
+
+    /// The width of each host's ciphertext.
+    pub fn receipt_bits(&self) -> usize {
+        2 * self.queries() + 8 * size_of::<Fingerprint>() * usize::from(self.grouped)
     }
 
     pub fn decrypt(&self, question_secret: &Secret) -> Option<(Vec<QuestionText>, Hint)> {
@@ -101,6 +110,7 @@ impl Sweep {
             self.moved.clear();
         }
         let mut bytes = postcard::to_stdvec(&self).expect("a sweep always encodes");
+        bytes.extend(Some(self.grouped).filter(|&it| it > 0));
         bytes.extend(fleet.sign(&[DOMAIN, &bytes].concat()).0);
         SignedSweep { sweep: self, digest: Bytes(blake3::hash(&bytes).into()), bytes }
     }
@@ -109,7 +119,9 @@ impl Sweep {
 impl SignedSweep {
     /// `None` unless `bytes` are the sweep that has this ID.
     pub fn parse(id: SweepId, bytes: &[u8]) -> Option<Self> {
-        let sweep: Sweep = postcard::from_bytes(bytes).ok()?;
+        let (mut sweep, rest): (Sweep, _) = postcard::take_from_bytes(bytes).ok()?;
+        sweep.grouped = if rest.len() > size_of::<Signature>() { rest[0] } else { 0 };
+        (usize::from(sweep.grouped) <= Fingerprints::MAX).then_some(())?;
         let signed =
             Self { sweep, digest: Bytes(blake3::hash(bytes).into()), bytes: bytes.to_vec() };
         (signed.id() == id && signed.sweep.queries() <= Verdicts::MAX_QUERIES).then_some(signed)
@@ -170,7 +182,8 @@ mod tests {
             .map(|it| Prompt::new(expression, AskOptions::grouped_by(Some(it.into()))));
         let [longest, other, foreign] = [&*longest, &*other, "größe"].map(Prompt::from);
         assert!(!Sweep::can_carry(&[&longest, &other]));
-        for prompt in [&longest, &grouped[0], &grouped[1], &foreign, &Prompt::trial()] {
+        let errand = Prompt::with_errand("true", crate::Errand::Why([0; 16]));
+        for prompt in [&longest, &grouped[0], &grouped[1], &foreign, &errand] {
             assert!(Sweep::can_carry(&[prompt]));
             let (texts, hint) = sweep(&[prompt]).decrypt(&SECRET).unwrap();
             assert_eq!((&texts[0].prompt, hint), (prompt, HINT));
@@ -192,7 +205,8 @@ mod tests {
         let mut sweep = sweep(&[&"true".into()]);
         sweep.questions = vec![0; questions::MAX_PACKED_BYTES];
         (sweep.serial.number, sweep.registry_version) = (u32::MAX, u32::MAX);
-        let sweep = Sweep { term: u32::MAX, ..sweep }.sign(&SecretKey::from_seed([3; 32]));
+        let sweep =
+            Sweep { term: u32::MAX, grouped: 1, ..sweep }.sign(&SecretKey::from_seed([3; 32]));
         let seats = (0..=255).step_by(2).collect();
         let requests = [(0, WitnessRequest { queries: !0, token: Bytes([0; 8]) }); 256];
         let witnesses = split_requests(&requests, &sweep).map(|it| Work::Witnesses(it.into()));

@@ -83,7 +83,7 @@ fn the_keys_of_revoked_hosts_cannot_crowd_matches_out_of_the_sketch() {
             (300..3000).map(|n| matching_witness(world, &sweep, n, "n < 20")).collect();
         for some in witnesses.chunks(WITNESSES_PER_REPORT) {
             let report = report(&world.registry, (&sweep, 0), top, some);
-            world.reply_from(top, reply(&[top], Content::Witnesses { query: 0, report }));
+            world.reply_from(top, reply(&[top], Content::Witnesses { query: 0.into(), report }));
         }
     });
     assert_exactly(&answer, 20);

@@ -258,7 +258,6 @@ fn an_answer_says_whether_its_querier_was_frozen_until_the_time_was_up() {
 }
 
 #[test]
-#[should_panic(expected = "the hosts are blamed")]
 fn and_says_so_after_a_freeze_of_one_second() {
     assert!(was_interrupted(ms(1000)), "the hosts are blamed");
 }
@@ -279,7 +278,6 @@ fn a_new_leader_with_just_over_half_of_the_time_blames_no_host_of_a_far_fleet() 
 
 /// The whole world's time jumps, and what was in flight is lost. Without the jumps, none is refused.
 #[test]
-#[should_panic(expected = "refused as overload")]
 fn a_querier_that_keeps_freezing_for_a_second_while_hosts_are_down_refuses_nothing_as_overload() {
     let mut world = World::new(240, 12, 3, 91);
     world.warm_up();

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tallyproof_protocol::Relay;
 use tallyproof_protocol::wire::{Content, FromAgent, Kind, Reply, Stamp, Up, WITNESSES_PER_REPORT};
 use tallyproof_registry::{AgentId, Bytes, Edit, Registry, RelayId, RelayViews, StoreId};
-use tallyproof_sketch::{NamedRelay, Offence, Report, Witness};
+use tallyproof_sketch::{NamedRelay, Offence, Proof, Report, Witness};
 
 use crate::{
     interception::{datagram, matching_witness, report},
@@ -28,7 +28,7 @@ fn answers_that_name(
         }
         let route = reply.route.iter().position(|&it| it == forger).unwrap();
         let route = reply.route[..=route].try_into().unwrap();
-        let content = Content::Witnesses { query: 0, report: forged };
+        let content = Content::Witnesses { query: 0.into(), report: forged };
         let is_report = matches!(reply.content, Content::Witnesses { .. });
         let forged = is_report.then(|| Reply { route, content, ..reply.clone() });
         [reply].into_iter().chain(forged)
@@ -105,8 +105,10 @@ fn a_relay_that_invents_witnesses_is_named_even_if_it_first_sends_a_harmless_rej
             return vec![reply];
         };
         let forged = Report { signature: Bytes([1; 64]), ..report.clone() };
-        let both =
-            [Content::Rejected { query, report }, Content::Witnesses { query, report: forged }];
+        let both = [
+            Content::Rejected { query: query.clone(), report },
+            Content::Witnesses { query, report: forged },
+        ];
         let both = both.map(|content| Reply { content, ..reply.clone() });
         [reply].into_iter().chain(both).collect()
     });
@@ -144,11 +146,11 @@ fn no_other_decoy_saves_a_forger_of_either_lower_layer() {
             });
             let accuse = |child| Reply {
                 route: [reply.route[0], forger, child].into(),
-                content: Content::Rejected { query, report: report.clone() },
+                content: Content::Rejected { query: query.clone(), report: report.clone() },
                 ..reply.clone()
             };
             let own = [decoy, report.clone()].map(|report| Reply {
-                content: Content::Witnesses { query, report },
+                content: Content::Witnesses { query: query.clone(), report },
                 ..reply.clone()
             });
             children.map(accuse).take(1).chain(own).collect()
@@ -193,7 +195,7 @@ fn a_child_cannot_get_its_parent_named_with_a_report_that_only_the_parent_can_ch
     world.corrupt(&[child], move |sweep, reply| {
         let witness = matching_witness(&same, sweep, host.index(), "n < 300");
         let report = report(&registry, (sweep, 0), child, &[witness]);
-        [Reply { content: Content::Witnesses { query: 0, report }, ..reply.clone() }, reply]
+        [Reply { content: Content::Witnesses { query: 0.into(), report }, ..reply.clone() }, reply]
     });
     for _ in 0..10 {
         let named = world.ask("n < 300").named_relays;
@@ -263,7 +265,10 @@ fn relays_that_are_ahead_of_the_querier_are_not_named_for_a_new_host() {
             let (seal, signature) = (Bytes([0; 16]).into(), Bytes([1; 64]));
             let witness = Witness { agent: AgentId(1200), seal, signature };
             let report = report(&registry, (sweep, 0), forger, &[witness]);
-            [Reply { content: Content::Witnesses { query: 0, report }, ..reply.clone() }, reply]
+            [
+                Reply { content: Content::Witnesses { query: 0.into(), report }, ..reply.clone() },
+                reply,
+            ]
         });
         let named = named_by(&mut world, &newer);
         assert!(named.iter().all(|it| *it == format!("r{}", forger.0)), "{named:?}");
@@ -291,7 +296,7 @@ fn a_child_cannot_get_a_top_relay_named_with_a_host_that_the_queriers_forgot() {
         let (seal, signature) = (Bytes([0; 16]).into(), Bytes([1; 64]));
         let witness = Witness { agent: AgentId(1200), seal, signature };
         let report = report(&lost, (sweep, 0), child, &[witness]);
-        [Reply { content: Content::Witnesses { query: 0, report }, ..reply.clone() }, reply]
+        [Reply { content: Content::Witnesses { query: 0.into(), report }, ..reply.clone() }, reply]
     });
     let named = named_by(&mut world, &current);
     assert!(!named.contains(&format!("r{}", top.0)), "an honest relay was named");
@@ -343,7 +348,7 @@ fn a_relay_that_invents_more_witnesses_than_a_report_may_have_is_named() {
         let (seal, signature) = (Bytes([0; 16]).into(), Bytes([1; 64]));
         let witnesses = [Witness { agent: AgentId(0), seal, signature }; WITNESSES_PER_REPORT + 1];
         let report = report(&registry, (sweep, 0), forger, &witnesses);
-        [Reply { content: Content::Witnesses { query: 0, report }, ..reply }]
+        [Reply { content: Content::Witnesses { query: 0.into(), report }, ..reply }]
     });
     let is_forger = |it: &NamedRelay| {
         (&it.relay, it.offence) == (&format!("r{}", forger.0), Offence::ForgedWitness)
@@ -374,4 +379,37 @@ fn a_relay_that_forges_only_after_using_up_its_quota_is_named() {
     let is_forger = |it: &NamedRelay| it.offence == Offence::ForgedWitness;
     let is_named = (0..10).any(|_| world.ask("n < 300").named_relays.iter().any(is_forger));
     assert!(is_named, "it was never named");
+}
+
+/// Only the last witness of a report is spoiled, and only if it is of another query than the first.
+#[test]
+fn a_report_of_several_queries_convicts_its_signer_only_for_the_queries_that_it_signed() {
+    let mut world = World::new(240, 12, 3, 5);
+    let (forgers, registry) = (world.store_relays(0), world.registry.clone());
+    let (keep, kept) = std::sync::mpsc::channel();
+    world.corrupt(&forgers, move |sweep, mut reply| {
+        if let Content::Witnesses { query, report: signed } = &mut reply.content
+            && !query.later.is_empty()
+        {
+            let digests = query.try_map(|it| Some(sweep.query(it)?.digest())).unwrap();
+            keep.send(Proof::new(digests, signed.clone())).unwrap();
+            signed.witnesses.last_mut().unwrap().seal.hash.0[0] ^= 1;
+            *signed = report(&registry, (sweep, query.clone()), signed.relay, &signed.witnesses);
+        }
+        Some(reply)
+    });
+    (1..=8).for_each(|it| _ = world.submit(&format!("n < {it}")).unwrap());
+    world.wait(5);
+    assert!(!world.proofs.is_empty());
+    for proof in &world.proofs {
+        let saved: Proof = serde_json::from_value(serde_json::json!(proof)).unwrap();
+        assert!(saved.holds(&world.registry) && forgers.contains(&saved.relay()));
+        assert!(!Proof { later_digests: Vec::new(), ..saved }.holds(&world.registry));
+    }
+    let honest = kept.recv().unwrap();
+    let Proof { query_digest, later_digests, .. } = honest.clone();
+    let shifted = [&[query_digest][..], &later_digests].concat();
+    for later_digests in [vec![query_digest; later_digests.len()], later_digests, shifted, vec![]] {
+        assert!(!Proof { later_digests, ..honest.clone() }.holds(&world.registry));
+    }
 }

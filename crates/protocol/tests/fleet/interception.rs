@@ -11,7 +11,7 @@ use tallyproof_protocol::{
     },
 };
 use tallyproof_registry::{AgentId, Registry, RelayId};
-use tallyproof_sketch::{Opening, Receipt, ReceiptKey, Report, Verdict, Witness};
+use tallyproof_sketch::{Opening, PerWitness, Receipt, ReceiptKey, Report, Verdict, Witness};
 
 use crate::world::{World, key, ms, port};
 
@@ -219,7 +219,8 @@ impl World {
                 Some(
                     message @ (FromAgent::Receipt { sweep, .. }
                     | FromAgent::Collected { sweep, .. }
-                    | FromAgent::Witness { sweep, .. }),
+                    | FromAgent::Witness { sweep, .. }
+                    | FromAgent::Text { sweep, .. }),
                 ) => edit(sent.sweep(sweep), message)
                     .into_iter()
                     .for_each(|it| sent.rewrite(&it, out)),
@@ -275,7 +276,8 @@ pub fn receipts_of(part: PartId, receipts: Aggregate) -> Content {
 pub fn matching_receipt(registry: &Registry, sweep: &SignedSweep, n: usize) -> Receipt {
     let (agent, verdicts) = (AgentId(n as u32), [Verdict::Match; 16].into_iter().collect());
     let key = ReceiptKey::new(&registry.agent_secret(&key(0), agent));
-    key.seal(&sweep.digest, agent, sweep.sweep.queries(), verdicts)
+    let zeros = vec![Default::default(); sweep.sweep.grouped.into()];
+    key.seal_with(&sweep.digest, agent, sweep.sweep.queries(), verdicts, &zeros)
 }
 
 /// A witness that claims a match in the sweep's first query, signed with agent `n`'s key.
@@ -289,11 +291,12 @@ pub fn matching_witness(world: &World, sweep: &SignedSweep, n: usize, expression
 /// A report signed by `relay`, whether or not the witnesses are valid.
 pub fn report(
     registry: &Registry,
-    (sweep, query): (&SignedSweep, u8),
+    (sweep, query): (&SignedSweep, impl Into<PerWitness<u8>>),
     relay: RelayId,
     witnesses: &[Witness],
 ) -> Report {
-    let (key, digest) = (key(port(relay)), sweep.query(query).unwrap().digest());
+    let key = key(port(relay));
+    let digest = query.into().try_map(|it| Some(sweep.query(it)?.digest())).unwrap();
     Report::sign(&key, &digest, relay, witnesses.to_vec(), |agent| registry.agent_key(agent))
         .unwrap()
 }
@@ -301,8 +304,9 @@ pub fn report(
 /// The same seats and tag, with each ciphertext changed by `edit`.
 pub fn with_ciphertexts(receipts: &Aggregate, edit: impl Fn(u128) -> u128) -> Aggregate {
     let mut changed = Aggregate::default();
-    for (seat, ciphertext) in receipts.iter() {
-        changed.insert(seat, Receipt { ciphertext: edit(ciphertext), tag: 0, run: None });
+    for (seat, mut ciphertext) in receipts.iter() {
+        ciphertext.verdicts = edit(ciphertext.verdicts);
+        changed.insert(seat, Receipt { ciphertext, tag: 0, run: None });
     }
     changed.tag = receipts.tag;
     changed

@@ -116,7 +116,6 @@ fn an_outage_in_large_stores_that_have_a_few_slow_hosts_has_no_question_refused(
 
 /// A lone question has been flagged, but each sweep still takes all its time, and the window stays small.
 #[test]
-#[should_panic(expected = "most are still refused")]
 fn hiding_in_a_larger_late_fleet_has_few_questions_refused_in_the_end() {
     let letters = hide_a_third_of_each_late_store((3000, 60), 150, 200);
     assert!(!letters.contains('v') && letters.contains('x'), "{letters}");

@@ -75,7 +75,7 @@ fn a_top_relay_cannot_hold_a_query_open_by_spoiling_one_part_after_another() {
                     world,
                     &route,
                     (store, 0),
-                    Receipt { ciphertext: 0, tag: 0, run: None },
+                    Receipt { ciphertext: 0.into(), tag: 0, run: None },
                 );
             }
         });
@@ -176,7 +176,8 @@ fn a_stolen_agent_on_a_lan_hides_nobody() {
                         );
                         first + 60 * usize::from(seat)
                     } else {
-                        let receipt = Receipt { ciphertext: 0, tag: 1 << (seat % 64), run: None };
+                        let receipt =
+                            Receipt { ciphertext: 0.into(), tag: 1 << (seat % 64), run: None };
                         lan.write(
                             &mut bytes,
                             Kind::ToCollector,

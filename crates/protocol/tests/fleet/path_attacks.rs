@@ -290,7 +290,7 @@ fn a_child_cannot_spend_the_quota_that_one_parent_gave_it_on_another() {
             invent(world, &[hostile, middle, child], &sweep, &whole_part(), 1000);
         }
         tag += 1;
-        let receipts = Aggregate::single(0, Receipt { ciphertext: 0, tag, run: None });
+        let receipts = Aggregate::single(0, Receipt { ciphertext: 0.into(), tag, run: None });
         let reply = reply(&[top, middle, child], receipts_of(PART, receipts));
         let up = Up { sweep: sweep.id(), replies: vec![reply; 40].into() };
         world.inject(link.0, link.1, datagram(link, (Kind::FromChild, child.0), &up, &[]));
@@ -335,7 +335,7 @@ fn a_report_about_a_host_that_has_just_enrolled_does_not_discredit_the_relays_ab
         Witness { agent: AgentId(1200), seal: Bytes([0; 16]).into(), signature: Bytes([0; 64]) };
     world.corrupt(&[relay], move |sweep, reply| {
         let report = report(&newer, (sweep, 0), relay, &[forged]);
-        Some(Reply { content: Content::Witnesses { query: 0, report }, ..reply })
+        Some(Reply { content: Content::Witnesses { query: 0.into(), report }, ..reply })
     });
     (0..3).for_each(|_| assert_exactly(&world.ask("n < 30"), 30));
 }

@@ -2,10 +2,7 @@
 
 use std::time::Duration;
 
-use tallyproof_protocol::{
-    Gaps, Node, Outbox, Prompt, ReachDoubt,
-    wire::{Kind, Request, Work},
-};
+use tallyproof_protocol::{Outbox, Prompt, wire::Kind};
 use tallyproof_registry::RelayId;
 use tallyproof_sketch::Status;
 
@@ -55,10 +52,10 @@ fn a_querier_whose_pings_pass_and_whose_sweeps_do_not_reaches_nothing_but_a_slow
 }
 
 #[test]
-fn a_querier_doubts_its_reach_while_its_link_passes_pongs_and_few_replies() {
+fn a_querier_is_in_trouble_while_its_link_passes_pongs_and_few_replies() {
     let mut world = World::new(1200, 12, 3, 6);
     world.warm_up();
-    assert_eq!(world.querier.doubt_about_reach(), None);
+    assert_eq!(world.querier.troubled_spell(), None);
     let mut replies = 0;
     world.drop_if(move |sent| {
         let is_reply = sent.to() == 0 && sent.frame().kind == Kind::FromChild;
@@ -69,148 +66,14 @@ fn a_querier_doubts_its_reach_while_its_link_passes_pongs_and_few_replies() {
         world.submit("true");
         (0..4).for_each(|_| _ = ping(&mut world));
     }
-    assert!(matches!(world.querier.doubt_about_reach(), Some((ReachDoubt::Shortfall, _))));
+    assert!(world.querier.troubled_spell().is_some());
     world.heal();
     (0..4).for_each(|_| _ = world.ask("true"));
-    assert_eq!(world.querier.doubt_about_reach(), None);
+    assert_eq!(world.querier.troubled_spell(), None);
 }
 
 #[test]
-fn a_sweep_on_trial_soon_shows_whether_the_hosts_that_an_answer_lacked_are_back() {
-    for (are_back, unheard) in [(true, 0..8), (false, 15..23)] {
-        let mut world = World::new(240, 12, 3, 4);
-        world.warm_up();
-        world.unplug(|n| n < 15);
-        assert_eq!(world.ask("true").status, Status::Suspect);
-        if are_back {
-            world.heal();
-        }
-        world.submit_prompt(Prompt::trial(), crate::world::BUDGET);
-        world.pass(ms(2));
-        assert!(matches!(world.querier.progress_on_trial(), Some((_, false))));
-        while let Some((_, false)) = world.querier.progress_on_trial() {
-            world.tick();
-        }
-        let lacking = world.querier.progress_on_trial().map_or(0, |it| it.0);
-        assert!(unheard.contains(&lacking), "{lacking}");
-    }
-}
-
-/// Its replies then come late from everywhere, as those of an overloaded fleet do.
-#[test]
-fn a_busy_querier_whose_link_narrows_doubts_its_reach_in_time_to_ask_again() {
-    let mut world = behind_a_narrow_link();
-    for n in 0..4 {
-        world.submit(&format!("n % 10 == {n}"));
-        world.pass(ms(600));
-    }
-    assert!(world.querier.doubt_about_reach().is_some(), "it took its own link for overload");
-}
-
-/// Copies are not authenticated, and one that arrives is a sign that the link has room.
-#[test]
-fn a_top_relay_cannot_mask_a_full_link_with_copies_in_the_names_of_the_others() {
-    let mut world = behind_a_narrow_link();
-    let tops = tops(&world);
-    let liar = port(tops[0]);
-    let own = world.tap(move |sent| {
-        (sent.from == liar && sent.to() == 0)
-            .then(|| (sent.datagram.to, sent.datagram.bytes.to_vec()))
-    });
-    let mut is_full = false;
-    for step in 0..48 {
-        if step % 12 == 0 {
-            world.submit(&format!("n % 10 == {}", step / 12));
-        }
-        let sent = Vec::from_iter(own.try_iter());
-        world.pass(ms(50));
-        for (address, mut copy) in sent {
-            for other in tops[1..].repeat(30) {
-                copy[2..6].copy_from_slice(&other.0.to_be_bytes());
-                world.querier.receive(world.now, address, &copy, &mut Outbox::default());
-            }
-        }
-        is_full |= matches!(world.querier.doubt_about_reach(), Some((ReachDoubt::Routes, _)));
-    }
-    assert!(is_full, "one relay masked it");
-}
-
-fn behind_a_narrow_link() -> World {
-    let mut world = World::with_stores(4000, 21, 30, 3, 6);
-    world.warm_up();
-    let mut free_at = world.now;
-    // It passes 10 kB/s.
-    world.queue = Box::new(move |sent| {
-        if sent.to() == 0 {
-            (free_at - sent.now <= ms(300)).then_some(())?;
-            let bytes = sent.datagram.bytes.len() as u64;
-            free_at = free_at.max(sent.now) + Duration::from_micros(100 * bytes);
-        }
-        Some(Duration::ZERO)
-    });
-    world
-}
-
-/// Whether the querier doubts its reach after one answer that lacked many receipts.
-fn doubts_after_one_poor_answer(dead_tops: usize) -> bool {
-    let mut world = World::new(1200, 12, 3, 6);
-    world.warm_up();
-    let dead = Vec::from_iter(tops(&world).into_iter().take(dead_tops).map(port));
-    let first = world.agent_port(0);
-    // Every other host of each store, so that no whole store is unheard.
-    world
-        .drop_if(move |sent| dead.contains(&sent.from) || sent.from >= first && sent.from % 2 == 0);
-    ping(&mut world);
-    assert!(world.querier.doubt_about_reach().is_none());
-    assert_eq!(world.ask("true").status, Status::Suspect);
-    world.querier.doubt_about_reach().is_some()
-}
-
-#[test]
-fn one_poor_answer_is_a_reason_for_a_trial_if_a_top_relay_is_out_of_reach() {
-    assert!(doubts_after_one_poor_answer(1));
-}
-
-#[test]
-fn one_poor_answer_is_a_reason_for_a_trial_while_every_ping_is_answered() {
-    assert!(doubts_after_one_poor_answer(0), "the first poor answer goes out before any trial");
-}
-
-#[test]
-fn a_querier_doubts_its_reach_well_before_it_gives_a_poor_answer() {
-    for loses_receipts in [true, false] {
-        let mut world = World::new(1200, 12, 3, 6);
-        world.warm_up();
-        let first = world.agent_port(0);
-        world.drop_if(move |sent| match loses_receipts {
-            true => sent.from >= first && sent.from % 2 == 0,
-            false => sent.orders().iter().any(|it| matches!(it.task.work, Work::Witnesses(_))),
-        });
-        let mut in_doubt = 0;
-        let answer = world.ask_while("true", |world| {
-            in_doubt += u32::from(world.querier.doubt_about_reach().is_some());
-        });
-        assert!(answer.status == Status::Suspect && in_doubt > 300, "{in_doubt} ms");
-    }
-}
-
-#[test]
-fn one_withheld_witness_is_a_reason_for_a_trial_only_if_a_top_relay_is_out_of_reach() {
-    for dead_tops in [0, 1] {
-        let mut world = World::new(1200, 12, 3, 6);
-        world.kill(&tops(&world)[..dead_tops]);
-        ping(&mut world);
-        let first = world.agent_port(0);
-        world.drop_if(move |sent| {
-            sent.to() == first && matches!(sent.request(), Some(Request::Witness(_)))
-        });
-        assert_eq!(world.ask("n < 2").withheld_hosts, ["h0"]);
-        assert_eq!(world.querier.doubt_about_reach().is_some(), dead_tops > 0);
-    }
-}
-
-#[test]
-fn a_spell_of_trouble_ends_with_a_calm_sweep_that_is_no_trial() {
+fn a_spell_of_trouble_ends_with_a_sound_sweep() {
     let mut world = World::new(1200, 12, 3, 6);
     world.warm_up();
     let mut spell_after = |sound: Option<Prompt>| {
@@ -218,67 +81,13 @@ fn a_spell_of_trouble_ends_with_a_calm_sweep_that_is_no_trial() {
         sound.into_iter().cycle().take(4).for_each(|it| _ = world.put(it));
         world.unplug(|n| n % 24 < 12);
         assert_eq!(world.ask("n < 0").status, Status::Suspect);
-        world.querier.spell()
+        world.querier.troubled_spell().unwrap()
     };
-    assert_eq!(
-        [None, None, Some(Prompt::trial()), Some("n < 0".into())].map(&mut spell_after),
-        [1, 1, 1, 2]
-    );
+    assert_eq!([None, None, Some("n < 0".into())].map(&mut spell_after), [1, 1, 2]);
 }
 
 #[test]
-fn a_small_store_that_is_lost_with_a_top_relay_begins_a_spell() {
-    let mut world = World::with_stores(600, 60, 12, 3, 6);
-    world.warm_up();
-    let before = world.querier.spell();
-    world.kill(&tops(&world)[..1]);
-    world.unplug(|n| n % 60 == 0);
-    ping(&mut world);
-    assert_eq!(world.ask("n < 0").unheard_stores, ["s0"]);
-    assert_eq!(world.querier.spell(), before + 1);
-}
-
-#[test]
-fn it_is_a_reason_for_a_trial_while_the_store_is_still_sought() {
-    let mut world = World::with_stores(600, 60, 12, 3, 6);
-    world.warm_up();
-    world.kill(&tops(&world)[..1]);
-    world.unplug(|n| n % 60 == 0);
-    ping(&mut world);
-    let mut in_doubt = 0;
-    world.ask_while("n % 60 == 0", |world| {
-        in_doubt += u32::from(world.querier.doubt_about_reach().is_some());
-    });
-    assert!(in_doubt > 300, "no trial can begin before the answer: {in_doubt} ms");
-}
-
-#[test]
-fn a_store_that_is_still_sought_counts_against_the_querier_only_with_a_lost_top_relay() {
-    for dead_tops in [0, 1] {
-        let mut world = World::with_stores(600, 60, 12, 3, 6);
-        (0..2).for_each(|_| world.warm_up());
-        world.kill(&tops(&world)[..dead_tops]);
-        world.unplug(|n| n % 60 == 0);
-        ping(&mut world);
-        world.submit("n % 60 == 0");
-        world.pass(ms(1400));
-        let gaps = [1000, 2000].map(|age| world.querier.gaps_in_open_sweeps(ms(age)));
-        assert_eq!(gaps, [Gaps { top_relays: dead_tops, stores: dead_tops }, Gaps::default()]);
-    }
-}
-
-#[test]
-fn a_top_relay_that_has_only_just_gone_out_of_reach_was_not_lost_throughout_a_trial() {
-    let mut world = World::new(240, 8, 3, 1);
-    world.loss = 0.0;
-    ping(&mut world);
-    world.kill(&tops(&world)[..1]);
-    ping(&mut world);
-    assert_eq!([0, 4, 8].map(|pings| world.querier.top_relays_lost_for(pings)), [1, 1, 0]);
-}
-
-#[test]
-fn hosts_that_switch_off_during_a_sweep_are_no_reason_for_a_trial() {
+fn hosts_that_switch_off_during_a_sweep_are_no_trouble() {
     let mut world = World::new(1200, 12, 3, 6);
     world.warm_up();
     world.unplug(|n| n >= 300);
@@ -287,7 +96,7 @@ fn hosts_that_switch_off_during_a_sweep_are_no_reason_for_a_trial() {
         if world.now == notices_at {
             world.switch_off(300..1200);
         }
-        in_doubt |= world.querier.doubt_about_reach().is_some();
+        in_doubt |= world.querier.troubled_spell().is_some();
     });
     assert_eq!((answer.status, answer.count), (Status::Verified, Some(300)));
     assert_eq!((answer.switched_off, in_doubt), (900, false));
@@ -312,15 +121,6 @@ fn a_notice_that_comes_during_a_sweep_hides_no_match_that_is_heard() {
         heard_in_time += usize::from(count == 12);
     }
     assert!(heard_in_time >= 5, "{heard_in_time}");
-}
-
-#[test]
-fn a_trial_waits_for_no_dead_host() {
-    let mut world = World::new(1200, 12, 3, 6);
-    world.unplug(|n| n == 0);
-    let asked_at = world.now;
-    assert_eq!(world.put(Prompt::trial()).status, Status::Verified);
-    assert!(world.now - asked_at < ms(800), "{:?}", world.now - asked_at);
 }
 
 #[test]
@@ -411,24 +211,6 @@ fn dead_top_relays_cost_a_querier_that_has_never_swept_no_round_trip() {
         (2..10).map(first_wait).sum::<Duration>() / 8
     });
     assert!(with_dead < usual + ms(200), "{with_dead:?}, and {usual:?} is usual");
-}
-
-#[test]
-fn hosts_that_testified_in_a_query_that_was_cut_short_cannot_be_hidden_from_the_next_querier() {
-    let mut world = World::new(6000, 12, 3, 5);
-    world.drop_if(|sent| sent.orders().iter().any(|it| matches!(it.task.work, Work::Witnesses(_))));
-    let ticket = world.submit("n < 8").unwrap();
-    world.pass(ms(800));
-    assert!(world.replies.is_empty());
-    world.querier.cut_short(world.now);
-    world.tick();
-    assert_ne!(world.replies.remove(&ticket).flatten().unwrap().status, Status::Verified);
-
-    world.heal();
-    world.restart_querier(9);
-    world.querier.learn_matches(world.now.micros / 1000, &world.evidence.take().unwrap().statement);
-    world.unplug(|n| n < 8);
-    assert_eq!(world.ask("n < 8").status, Status::Suspect);
 }
 
 /// Suppose that the query that revealed these hosts was cut short and never saved, and that the

@@ -91,7 +91,7 @@ fn garbage_from_other_routes_neither_displaces_receipts_nor_sets_off_retries() {
             for order in orders.try_iter().filter(|it| is_attacked && it.route[0] != top) {
                 let Work::Receipts { expected, .. } = order.task.work else { continue };
                 let mut receipts = Aggregate::default();
-                let receipt = Receipt { ciphertext: 1, tag: 7, run: None };
+                let receipt = Receipt { ciphertext: 1.into(), tag: 7, run: None };
                 expected.iter().for_each(|seat| _ = receipts.insert(seat, receipt));
                 let content = receipts_of(order.task.part, receipts);
                 world.reply_from(top, reply(&order.route, content.clone()));

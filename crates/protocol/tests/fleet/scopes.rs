@@ -2,7 +2,7 @@
 
 use tallyproof_protocol::{Scope, TooCostly, wire::FromAgent};
 use tallyproof_registry::{AgentId, Edit};
-use tallyproof_sketch::{GroupValue, Opening, Status, Verdict, Witness, Wording};
+use tallyproof_sketch::{Opening, Status, Verdict, Witness, Wording};
 
 use crate::{
     interception::matching_receipt,
@@ -15,7 +15,7 @@ fn claim_a_match(world: &mut World, wording: Wording<'static>) {
     world.steal(0, move |sweep, mut message| {
         let digest = sweep.query(0)?.digest();
         let opening = Opening::new(&registry.agent_secret(&key(0), agent), &digest, Verdict::Match);
-        let sealed = Opening { value: GroupValue::new(""), ..opening }.seal(wording);
+        let sealed = opening.seal(wording);
         match &mut message {
             FromAgent::Receipt { receipt, .. } => *receipt = matching_receipt(&registry, sweep, 0),
             FromAgent::Witness { seal, signature, .. } => {

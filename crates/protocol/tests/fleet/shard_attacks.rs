@@ -45,7 +45,7 @@ fn a_flood_of_false_witnesses_costs_the_querier_only_one_small_batch() {
         deliver(
             &mut world,
             top,
-            vec![reply(&[top, relay], Content::Witnesses { query: 0, report })],
+            vec![reply(&[top, relay], Content::Witnesses { query: 0.into(), report })],
         );
     }
     let before = signatures_checked();
@@ -64,7 +64,7 @@ fn part_of(store: usize) -> PartId {
 fn wrong_tag(store: usize, seat: u8) -> Content {
     receipts_of(
         part_of(store),
-        Aggregate::single(seat, Receipt { ciphertext: 0, tag: 0, run: None }),
+        Aggregate::single(seat, Receipt { ciphertext: 0.into(), tag: 0, run: None }),
     )
 }
 
@@ -79,7 +79,7 @@ fn the_querier_reads_a_datagram_without_unpacking_its_aggregates() {
     let ticket = world.submit("n == 0").unwrap();
     world.tick();
     let Receipt { ciphertext, tag, .. } = matching_receipt(&world.registry, &world.sweeps[0], 0);
-    let replies = [vec![], vec![ciphertext as u8]].map(|bits| {
+    let replies = [vec![], vec![ciphertext.verdicts as u8]].map(|bits| {
         let receipts = (Seats::only(0), 2_u8, bits, tag.to_be_bytes());
         let content = Content::Receipts { part: part_of(0), receipts, readings: <_>::default() };
         Reply {
@@ -137,7 +137,7 @@ fn a_top_relay_that_answers_every_order_with_a_wrong_tag_hides_nothing_of_a_narr
 
 /// The relays pass on all that they get, except the witnesses of the one store with the rare group.
 #[test]
-fn a_group_whose_witnesses_are_all_withheld_is_allowed_for() {
+fn a_group_whose_witnesses_are_all_withheld_is_counted() {
     let mut world = fleet(8);
     let first = world.agent_port(0);
     world.drop_if(move |sent| {
@@ -145,8 +145,8 @@ fn a_group_whose_witnesses_are_all_withheld_is_allowed_for() {
             && (sent.from - first).is_multiple_of(STORES)
     });
     let answer = world.ask_by("true", "n % 30 == 0");
-    let [common] = &answer.groups.unwrap()[..] else { panic!("the rare group has no witness") };
-    assert!(common.interval[0] <= 2900 && !answer.withheld_hosts.is_empty(), "{common:?}");
+    assert_eq!(crate::groups::counts(&answer), serde_json::json!([[false, 2900], [true, 100]]));
+    assert!(!answer.withheld_hosts.is_empty() || answer.not_awaited > 0);
 }
 
 /// While many flows lack something, a repeat takes only one route to each relay. The honest route
@@ -187,9 +187,9 @@ fn witnesses_that_are_moved_between_queries_change_no_count_and_get_no_honest_re
     let hostile = [parents(&world, relays[2])[0], relays[0], relays[1]];
     world.corrupt(&hostile, move |sweep, mut reply| {
         if let Content::Witnesses { query, report: moved } = &mut reply.content {
-            *query = (*query + 1) % sweep.sweep.queries;
+            *query = query.try_map(|it| Some((it + 1) % sweep.sweep.queries)).unwrap();
             if hostile.contains(&moved.relay) {
-                *moved = report(&registry, (sweep, *query), moved.relay, &moved.witnesses);
+                *moved = report(&registry, (sweep, query.clone()), moved.relay, &moved.witnesses);
             }
         }
         Some(reply)

@@ -16,7 +16,7 @@ use crate::{
 fn claim_to_have_collected(world: &mut World, n: usize, relay: RelayId) {
     let message = FromAgent::Collected {
         sweep: world.sweeps.last().unwrap().id(),
-        receipts: Aggregate::single(0, Receipt { ciphertext: 0, tag: 0, run: None }),
+        receipts: Aggregate::single(0, Receipt { ciphertext: 0.into(), tag: 0, run: None }),
         echo: None,
     };
     let link = (world.agent_port(n), port(relay));
@@ -98,7 +98,10 @@ fn an_agent_that_signs_unasked_has_no_more_signatures_checked_in_that_query() {
             let forged = Witness { signature: Bytes([0; 64]), ..signed };
             let witness = if elapsed == ms(50) { signed } else { forged };
             let report = report(&world.registry, (&sweep, 0), relay, &[witness]);
-            world.reply_from(top, reply(&[top, relay], Content::Witnesses { query: 0, report }));
+            world.reply_from(
+                top,
+                reply(&[top, relay], Content::Witnesses { query: 0.into(), report }),
+            );
         }
     });
     assert_exactly(&answer, 0);

@@ -1,11 +1,17 @@
 //! What lets one querier serve many questions: several cores, fewer copies, and spaced sweeps.
 
-use std::collections::HashMap;
+use std::{
+    collections::HashMap,
+    sync::{Arc, mpsc},
+};
 
 use rayon::ThreadPoolBuilder;
-use tallyproof_protocol::wire::{Content, Kind, Reply, ToAgent};
+use tallyproof_protocol::{
+    Cores,
+    wire::{Content, Kind, Reply, ToAgent},
+};
 use tallyproof_registry::{Bytes, RelayId};
-use tallyproof_sketch::{Answer, Witness};
+use tallyproof_sketch::{Answer, Status, Witness};
 
 use crate::{
     interception::{receipts_of, report, with_ciphertexts},
@@ -41,10 +47,10 @@ fn a_querier_sends_and_answers_exactly_the_same_on_any_number_of_threads() {
                 }
                 Content::Witnesses { query, report: honest } => {
                     let forged = Witness { signature: Bytes([0; 64]), ..honest.witnesses[0] };
-                    let report = report(&registry, (sweep, query), forger, &[forged]);
+                    let report = report(&registry, (sweep, query.clone()), forger, &[forged]);
                     Content::Witnesses { query, report }
                 }
-                unchecked @ Content::Rejected { .. } => unchecked,
+                unchecked @ (Content::Rejected { .. } | Content::Text { .. }) => unchecked,
             };
             Some(Reply { content, ..reply })
         });
@@ -54,6 +60,33 @@ fn a_querier_sends_and_answers_exactly_the_same_on_any_number_of_threads() {
         (answers, Vec::from_iter(sent.try_iter()))
     };
     assert!(run(1) == run(4));
+}
+
+/// The one other thread works only now and then. In the longer pause, the path with no relay brings
+/// hosts whose receipts that thread has yet to open.
+#[test]
+fn a_querier_whose_other_threads_fall_behind_counts_each_host_once() {
+    for pause in [30, 450] {
+        let mut world = World::with_stores(1400, 700, 12, 3, 1);
+        world.open_direct_paths();
+        world.warm_up();
+        let pool = Arc::new(ThreadPoolBuilder::new().num_threads(1).build().unwrap());
+        world.querier.set_cores(Cores::in_background(pool.clone(), pool.clone()));
+        let counts = (1..60).map(|it| 2 * it).chain([900, 1400]);
+        let tickets = Vec::from_iter(counts.map(|it| (world.submit(&format!("n < {it}")), it)));
+        for _ in 0..5000 / pause {
+            let (open, gate) = mpsc::channel::<()>();
+            pool.spawn(move || _ = gate.recv());
+            world.pass(ms(pause));
+            drop(open);
+            pool.install(|| ());
+        }
+        for (ticket, count) in tickets {
+            let answer = world.replies[&ticket.unwrap()].as_ref().unwrap();
+            assert_eq!((answer.status, answer.count), (Status::Verified, Some(count)), "{pause}");
+            assert_eq!(answer.unheard_count, 0);
+        }
+    }
 }
 
 #[test]

@@ -22,7 +22,8 @@ fn a_forger_is_named_with_proof_until_its_quarantine_is_lifted() {
     world.corrupt(&[forger], move |sweep, mut reply| {
         if let Content::Witnesses { query, report } = &mut reply.content {
             report.witnesses.iter_mut().for_each(|witness| witness.seal.hash.0[0] ^= 1);
-            *report = interception::report(&registry, (sweep, *query), forger, &report.witnesses);
+            *report =
+                interception::report(&registry, (sweep, query.clone()), forger, &report.witnesses);
         }
         Some(reply)
     });
@@ -52,14 +53,15 @@ fn evidence_has_at_most_512_proofs_the_newest_among_them_and_names_every_forger(
     world.corrupt(&[forger], move |sweep, mut reply| {
         if let Content::Witnesses { query, report } = &mut reply.content {
             report.witnesses.iter_mut().for_each(|witness| witness.seal.hash.0[0] ^= 1);
-            *report = interception::report(&registry, (sweep, *query), forger, &report.witnesses);
+            *report =
+                interception::report(&registry, (sweep, query.clone()), forger, &report.witnesses);
         }
         Some(reply)
     });
     world.ask("n < 30");
 
     // 600 relays that serve no store have signed the same forgery.
-    let (Proof { query_digest, report }, registry) = (world.proofs.remove(0), &world.registry);
+    let (Proof { query_digest, report, .. }, registry) = (world.proofs.remove(0), &world.registry);
     let lowest = registry.serving().filter(|&(id, _)| {
         registry.relays.iter().all(|it| !it.parents.contains(&id))
             && registry.stores.iter().all(|it| !it.relays.contains(&id))
@@ -68,8 +70,9 @@ fn evidence_has_at_most_512_proofs_the_newest_among_them_and_names_every_forger(
     assert_eq!(earlier.len(), 600);
     let proof = |&relay: &RelayId| {
         let (witnesses, agent_key) = (report.witnesses.clone(), |it| registry.agent_key(it));
-        let report = Report::sign(&key(port(relay)), &query_digest, relay, witnesses, agent_key);
-        Proof { query_digest, report: report.unwrap() }
+        let report =
+            Report::sign(&key(port(relay)), &query_digest.into(), relay, witnesses, agent_key);
+        Proof::new(query_digest.into(), report.unwrap())
     };
     world.querier.set_quarantine(earlier.iter().map(proof).collect());
 
@@ -89,8 +92,9 @@ fn with_every_route_in_quarantine_the_answer_is_suspect_at_once() {
     assert_exactly(&world.ask("n < 30"), 30);
     let (registry, query_digest) = (world.registry.clone(), world.sweeps[0].digest);
     let proof = |relay| {
-        let report = Report::sign(&key(port(relay)), &query_digest, relay, Vec::new(), |_| None);
-        Proof { query_digest, report: report.unwrap() }
+        let report =
+            Report::sign(&key(port(relay)), &query_digest.into(), relay, Vec::new(), |_| None);
+        Proof::new(query_digest.into(), report.unwrap())
     };
     world.querier.set_quarantine(registry.serving().map(|(id, _)| proof(id)).collect());
     // The first of these expects to hear the hosts, and the second knows that they are silent.

@@ -4,6 +4,7 @@ import { get, readiness, session } from "../api.js";
 import { fill, form, h, keepFresh, link } from "../dom.js";
 import { clock, number, plural } from "../format.js";
 import { clonesView } from "../parts/clones.js";
+import { extraPathsView } from "../parts/extra-paths.js";
 import { detailView, troubleView } from "../parts/fleet-detail.js";
 import { fleetMap } from "../parts/fleet-map.js";
 import { slowStoresView } from "../parts/flows.js";
@@ -16,7 +17,7 @@ const REFRESH_MS = 10_000;
 export function fleetPage(chosen, left) {
   const summary = h("dl.summary");
   const [detail, trouble] = [h("div", { "aria-live": "polite" }), h("div")];
-  const slow = h("div");
+  const [slow, extra] = [h("div"), h("div")];
   const freshness = h("span.quiet.end", "Loading…");
   const notFound = h("span.problem", { role: "alert" });
   const map = fleetMap(choose);
@@ -57,6 +58,8 @@ export function fleetPage(chosen, left) {
   async function refresh() {
     const lists = await Promise.all([get("/v1/relays"), get("/v1/stores")]);
     await clones.refresh();
+    const { paths } = await get("/v1/extra-paths");
+    fill(extra, extraPathsView(paths)).hidden = paths.length === 0;
     const queriers = await Promise.all(session.configured.map(querier));
     fill(freshness, `As of ${clock(Date.now())}`);
     // Redraw only when the data has changed, because redrawing takes away the keyboard focus.
@@ -96,6 +99,7 @@ export function fleetPage(chosen, left) {
       h(
         "div.stack",
         h("section.card", form(".row", find, name, notFound, freshness), map.element),
+        extra,
         slow,
         rolloutView(left),
       ),

@@ -7,6 +7,7 @@ import { statusBadge } from "../parts/answer.js";
 import { chart } from "../parts/chart.js";
 import { hostLink, nameList } from "../parts/hosts.js";
 import { monitorForm, monitorPath } from "../parts/monitor-form.js";
+import { listingOf, listingPath, pager, searchForm } from "../parts/monitor-search.js";
 import { period, periodBadge } from "../parts/period.js";
 
 const REFRESH_MS = 2000;
@@ -23,18 +24,18 @@ const EVENTS = {
 };
 
 /** `name` shows one monitor, and `edit` its form. `where` or `create` starts a new one. */
-export function monitorsPage({ name, edit, create, where, since_s, every_s }, left) {
+export function monitorsPage({ name, edit, create, where, since_s, every_s, ...others }, left) {
   const body = h("div.stack");
   const failure = h("p.problem", { role: "alert" });
   const complain = (error) => fill(failure, sentence(error.message));
 
   /** Draws again only when something has changed, so that focus and tooltips stay. */
-  async function follow(load, view) {
+  async function follow(load, view, into = body) {
     let drawn;
     while (!left.aborted) {
       try {
         const data = await load();
-        if (JSON.stringify(data) !== drawn) fill(body, view(data));
+        if (JSON.stringify(data) !== drawn) fill(into, view(data));
         drawn = JSON.stringify(data);
         fill(failure);
       } catch (error) {
@@ -53,11 +54,32 @@ export function monitorsPage({ name, edit, create, where, since_s, every_s }, le
       () => Promise.all(paths.map(get)),
       ([monitor, history]) => detailView(monitor, history, actions),
     );
-  } else follow(() => get("/v1/monitors"), listView);
+  } else {
+    const [listing, found] = [listingOf(others), h("div.stack")];
+    fill(body, listCard(listing, found));
+    follow(
+      () => get(listingPath(listing)),
+      (page) => listView(listing, page),
+      found,
+    );
+  }
   return [h("h1.unseen", "Monitors"), failure, body];
 }
 
-function listView({ monitors }) {
+function listCard(listing, found) {
+  return h(
+    "section.card.monitors",
+    h(
+      "div.row",
+      h("h2", "Monitors"),
+      mayAsk() && h("a.button.end", { href: link("monitors", { create: 1 }) }, "New monitor"),
+    ),
+    searchForm(listing),
+    found,
+  );
+}
+
+function listView(listing, page) {
   const columns = [
     ["th", "Name"],
     ["th", "State"],
@@ -87,15 +109,8 @@ function listView({ monitors }) {
       ),
     );
   const none = "None yet. A monitor asks on a schedule, and can call a webhook when a count rises.";
-  return h(
-    "section.card.monitors",
-    h(
-      "div.row",
-      h("h2", "Monitors"),
-      mayAsk() && h("a.button.end", { href: link("monitors", { create: 1 }) }, "New monitor"),
-    ),
-    monitors.length ? table(columns, h("tbody", monitors.map(row))) : h("p.quiet", none),
-  );
+  if (page.total === 0) return h("p.quiet", listing.search ? "No monitor has those words." : none);
+  return [table(columns, h("tbody", page.monitors.map(row))), pager(listing, page)];
 }
 
 /** The buttons are made once, so that the result of a webhook test survives the next redraw. */

@@ -8,6 +8,8 @@ import { hostLink, nameList } from "../parts/hosts.js";
 const REFRESH_MS = 5_000;
 const HOSTS_LISTED = 500;
 const NAMES_SHOWN = 24;
+// Ten thousand rows would freeze the page for seconds at each refresh.
+const STORES_SHOWN = 200;
 const STATES = {
   cut_off: { title: "Cut off", tone: "bad" },
   silent: { title: "Silent", tone: "warn" },
@@ -101,12 +103,18 @@ function storesView(stores, onConfirmed) {
   const together = regions
     .filter(([, some]) => mayConfirm && some.length > 1)
     .map(([region, some]) => confirming(`Confirm all ${number(some.length)} in ${region}`, some));
+  const rows = h("tbody", stores.slice(0, STORES_SHOWN).map(row));
+  const showAll = (element) => {
+    fill(rows, stores.map(row));
+    element.remove();
+  };
   return h(
     "section.card.outages",
     { "aria-label": title },
     h("div.row", h("h2", title, h(`span.badge.${tone}`, number(stores.length))), together),
     h("p.quiet", advice),
-    table(COLUMNS, h("tbody", stores.map(row))),
+    table(COLUMNS, rows),
+    stores.length > STORES_SHOWN && button("", `Show all ${number(stores.length)}`, showAll),
   );
 }
 

@@ -201,7 +201,7 @@ function actions(answer) {
     button("", "Download CSV", () => exportMatches(answer)),
     saved && [
       button("", "Download evidence", save(evidence, `/v1/queries/${id}/evidence`)),
-      button("", "Download registry", save(registry, `/v1/fleet?answer=${id}`)),
+      button("", "Download registry", save(registry, `/v1/fleet?answer=${id}&extract=true`)),
     ],
     h("a.button.end", { href: link("watch", { where, since_s: answer.since_s }) }, "Watch"),
     mayAsk() &&

@@ -70,6 +70,7 @@ export function detailView(node, choose, changed) {
         }
       : {
           Address: node.dns_name ? `${node.dns_name} (${node.address})` : node.address,
+          Zone: node.zone ?? "None",
           Carries: `${plural(hosts, "host")} in ${plural(stores.length, "store")}`,
           "Reports to": parents,
         };

@@ -1,10 +1,18 @@
-// An answer's groups, as a bar chart.
+// An answer's groups, as a bar chart, and then all of them with their hosts.
 
+import { get } from "../api.js";
 import { button, download, fill, h } from "../dom.js";
 import { csv, number, plural } from "../format.js";
 import { listsOnlySome } from "../explain.js";
+import { narrowed } from "./narrow.js";
+import { label, text, valuesTable } from "./values.js";
 
+export { label };
+
+// Where an interval ends if any number of hosts may match.
+const NO_UPPER_END = 2 ** 32 - 1;
 const GROUPS_SHOWN = 12;
+const VALUES_PER_PAGE = 20;
 
 export function groupsView(answer) {
   const { other_groups: others, group_by, status } = answer;
@@ -12,9 +20,11 @@ export function groupsView(answer) {
   const figures = answer.explanation.group_figures;
   const figure = (group) => (group === others ? figures.at(-1) : figures[groups.indexOf(group)]);
   if (groups.length === 0) return false;
-  const estimated = !answer.groups_exact && listsOnlySome(answer);
+  const hasHosts = answer.unnamed_groups != null;
+  const estimated = !hasHosts && !answer.groups_exact && listsOnlySome(answer);
   // Show the interval only for a verified answer, since otherwise its upper end is unreliable.
-  const hasRange = ({ interval: [low, high] }) => status === "verified" && low < high;
+  const hasRange = ({ interval: [low, high] }) =>
+    status === "verified" && low < high && high !== NO_UPPER_END;
   // A range allows for every unheard host, and so may be cut off, or the bars would vanish.
   const reach = (group) =>
     hasRange(group) ? Math.min(group.interval[1], 2 * group.count) : group.count;
@@ -41,7 +51,7 @@ export function groupsView(answer) {
   const show = (shown) =>
     fill(
       chart,
-      shown.map((group) => row(group, label(group), bar(group))),
+      shown.map((group) => row(group, label(group, narrowed(answer, group)), bar(group))),
       // The remaining values get no bar, since they are not one group and their total could dwarf
       // the rest.
       others && shown.length === groups.length && row(others, h("em", "all others"), false),
@@ -53,7 +63,7 @@ export function groupsView(answer) {
   const more = groups.length - GROUPS_SHOWN;
   show(groups.slice(0, GROUPS_SHOWN));
 
-  return h(
+  const breakdown = h(
     "section.card.breakdown",
     h(
       "div.row.actions",
@@ -62,25 +72,41 @@ export function groupsView(answer) {
     ),
     chart,
     more > 0 && button(".plain", plural(more, "more value"), showAll),
+    answer.groups_summary && summaryView(answer.groups_summary),
     h("p.quiet.small", answer.explanation.about_groups),
+  );
+  return [breakdown, hasHosts && answer.saved && answer.count > 0 && valuesView(answer)];
+}
+
+/** @type {(summary: object) => HTMLElement} */
+function summaryView({ sum, least, greatest, mean, percentiles }) {
+  const figures = [
+    ...Object.entries({ sum, least, greatest, mean: Number(mean.toPrecision(6)) }),
+    ...percentiles.map(({ percent, value }) => [`p${percent}`, value]),
+  ];
+  const inFull = (value) => value.toLocaleString("en-US", { maximumSignificantDigits: 16 });
+  return h(
+    "dl.summary",
+    figures.map(([name, value]) => h("div", h("dt", name), h("dd", inFull(value)))),
   );
 }
 
-export function label({ value, cut, failed }) {
-  if (failed) return h("em", "failed");
-  return h("code", text({ value, cut }));
-}
-
-/** A value is shown as JSON unless it is a string that starts with a letter or digit. */
-function text({ value, cut }) {
-  if (cut) return `${value}…`;
-  return typeof value === "string" && /^[\p{L}\p{N}]/u.test(value) ? value : JSON.stringify(value);
+/** @type {(answer: object) => HTMLElement} */
+function valuesView(answer) {
+  const load = async (order, after) => {
+    const asked = new URLSearchParams({ order, after, limit: VALUES_PER_PAGE });
+    const page = await get(`/v1/queries/${answer.id}/groups?${asked}`);
+    return { ...page, rows: page.groups };
+  };
+  const linkOf = (row) => narrowed(answer, row);
+  return h("section.card", h("h2", "Every value"), valuesTable({ load, linkOf }));
 }
 
 function downloadGroups({ groups, other_groups: others, id, status }, estimated) {
   const about = [estimated, status, id];
-  const row = (name, { count, interval }) => [name, count, ...interval, ...about];
-  const rows = groups.map((group) => row(group.failed ? "(failed)" : text(group), group));
+  const ends = ([low, high]) => [low, high === NO_UPPER_END ? "" : high];
+  const row = (name, { count, interval }) => [name, count, ...ends(interval), ...about];
+  const rows = groups.map((group) => row(text(group), group));
   if (others) rows.push(row("(all others)", others));
   const titles = ["value", "count", "low", "high", "estimated", "status", "answer"];
   download(`groups-${id}.csv`, new Blob([csv([titles, ...rows])], { type: "text/csv" }));

@@ -1,26 +1,29 @@
 // @ts-check
 // Which entries of lists each match has, in an answer that is grouped by `hits(...)`.
 
-import { get } from "../api.js";
+import { file } from "../api.js";
 import { fill, h, table } from "../dom.js";
 import { sentence } from "../format.js";
 import { hostLink } from "./hosts.js";
+import { text } from "./values.js";
 
-/** @typedef {{host: string, verdict: string, value: string}} Witness */
+/** More matches than this are read by their groups. */
+const MOST_HOSTS = 2000;
 
 /**
- * @param {{id: string, saved: boolean, exact: boolean, hosts: string[], group_by?: string}} answer
+ * @param {{id: string, saved: boolean, count: number | null, group_by?: string}} answer
  * @returns {HTMLElement | false}
  */
-export function hitsView({ id, saved, exact, hosts, group_by: by }) {
-  if (!saved || hosts.length === 0 || !by?.startsWith("hits(")) return false;
+export function hitsView({ id, saved, count, group_by: by }) {
+  if (!saved || !count || count > MOST_HOSTS || !by?.startsWith("hits(")) return false;
   const body = h("div", h("p.quiet", "Reading…"));
-  /** @type {(evidence: {witnesses: Witness[]}) => void} */
-  const show = ({ witnesses }) => {
-    const values = new Map(witnesses.map((it) => [it.host, it.value]));
-    const rows = hosts.map((it) =>
-      h("tr", h("td", hostLink(it)), h("td", entries(values.get(it) ?? ""))),
-    );
+  /** @type {(exported: Blob) => Promise<void>} */
+  const show = async (exported) => {
+    const rows = (await exported.text())
+      .trim()
+      .split("\n")
+      .map((line) => JSON.parse(line))
+      .map((it) => h("tr", h("td", hostLink(it.host)), h("td", entries(it))));
     fill(
       body,
       table(
@@ -32,24 +35,18 @@ export function hitsView({ id, saved, exact, hosts, group_by: by }) {
       ),
     );
   };
-  get(`/v1/queries/${id}/evidence`).then(show, (error) =>
+  file(`/v1/queries/${id}/export?format=jsonl&state=matched`).then(show, (error) =>
     fill(body, h("p.problem", sentence(error.message))),
   );
-  return h(
-    "section.card",
-    h("h2", exact ? "Entries by host" : "Entries of the hosts that signed"),
-    body,
-  );
+  return h("section.card", h("h2", "Entries by host"), body);
 }
 
 /**
- * @param {string} json The start of a list.
+ * @param {import("./values.js").Shown} shown
  * @returns {string}
  */
-function entries(json) {
-  try {
-    return JSON.parse(json).join(", ");
-  } catch {
-    return `${json.replace(/^\["/, "").replaceAll('","', ", ")}…`;
-  }
+function entries(shown) {
+  const { value, cut } = shown;
+  if (Array.isArray(value)) return value.join(", ");
+  return cut ? `${String(value).replace(/^\["/, "").replaceAll('","', ", ")}…` : text(shown);
 }

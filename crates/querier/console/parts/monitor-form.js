@@ -26,7 +26,7 @@ export function monitorForm(monitor) {
 
   async function save({ name, every_s, above, webhook: url, format, headers, owner }) {
     try {
-      const { monitors } = await get("/v1/monitors");
+      const { monitors } = await get(`/v1/monitors?${new URLSearchParams({ search: name })}`);
       const taken = isNew && monitors.find((other) => other.name === name);
       const mayReplace = taken && (isAdmin || taken.owner === session.user.name);
       if (mayReplace && !confirm(`Replace ${name}, which belongs to ${taken.owner}?`)) return;

@@ -85,7 +85,7 @@ pub async fn restore(ledger: &Ledger, overlay: &Overlay) -> Result<EarlierMatche
     Ok(saved)
 }
 
-/// Has the leader save the questions whose matches have changed, a row for each.
+/// Has the sweeper save the questions whose matches have changed, a row for each.
 pub async fn save(ledger: Ledger, fleet: Arc<Fleet>, overlay: Arc<Overlay>) {
     fleet.settled().await;
     // What the ledger holds, for as long as nobody else can have written to it.
@@ -94,11 +94,11 @@ pub async fn save(ledger: Ledger, fleet: Arc<Fleet>, overlay: Arc<Overlay>) {
         let agreed_ms = ledger.agreed_time_ms();
         overlay.tell(move |querier, _, _| querier.set_agreed_time(agreed_ms)).await;
         tokio::time::sleep(SAVE_EVERY).await;
-        let term = ledger.status().term;
-        let known = saved.take().filter(|(of, _)| *of == term).map(|(_, it)| it);
-        if ledger.is_leader() {
+        let epoch = overlay.role.epoch();
+        let known = saved.take().filter(|(of, _)| *of == epoch).map(|(_, it)| it);
+        if overlay.role.is_mine() {
             match save_changes(&ledger, &overlay, known).await {
-                Ok(now) => saved = Some((term, now)),
+                Ok(now) => saved = Some((epoch, now)),
                 Err(refusal) => tracing::debug!(refusal.reason, "cannot save the earlier matches"),
             }
         }

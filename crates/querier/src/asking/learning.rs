@@ -1,4 +1,4 @@
-//! A querier that does not sweep learns from the answers that are saved, so that it is ready to lead.
+//! A querier that does not sweep learns from the answers that are saved, so that it is ready to.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -13,32 +13,28 @@ use crate::fleet::registry::Fleet;
 use crate::overlay::{Overlay, unix_ms};
 use crate::refusal::Refusal;
 
-/// A querier that is not the leader reads newly saved answers this often. It reads up to
+/// A querier that is not the sweeper reads newly saved answers this often. It reads up to
 /// `ANSWERS_AT_START` the first time, and up to `ANSWERS_AT_ONCE` after that.
 const LEARN_EVERY: Duration = Duration::from_millis(500);
 const ANSWERS_AT_START: usize = 1000;
 const ANSWERS_AT_ONCE: usize = 64;
 
-/// Has the leader watch the fleet, and the others learn from its saved answers and their late
+/// Has the sweeper watch the fleet, and the others learn from its saved answers and their late
 /// records.
 pub async fn follow(ledger: Ledger, fleet: Arc<Fleet>, overlay: Arc<Overlay>) {
     tokio::spawn(super::late::rows::follow(ledger.clone(), fleet.clone(), overlay.clone()));
     fleet.settled().await;
-    let (mut leaders, mut newest, mut was_leader) = (ledger.watch_leader(), None, false);
+    let (mut sweepers, mut newest, mut was_sweeper) = (overlay.role.watch(), None, false);
     loop {
-        let (is_leader, status) = (ledger.is_leader(), ledger.status());
-        // The term of a querier that is cut off may be one that nobody won.
-        if status.leader.is_some() && status.ready {
-            overlay.tell(move |querier, _, _| querier.set_term(status.term)).await;
-        }
-        overlay.tell(move |querier, now, _| querier.set_watching(now, unix_ms(), is_leader)).await;
-        if !(is_leader && was_leader)
+        let is_sweeper = overlay.role.is_mine();
+        overlay.tell(move |querier, now, _| querier.set_watching(now, unix_ms(), is_sweeper)).await;
+        if !(is_sweeper && was_sweeper)
             && let Err(refusal) = learn(&ledger, &overlay, &mut newest).await
         {
             tracing::debug!(refusal.reason, "cannot read the latest answers");
         }
-        was_leader = is_leader;
-        tokio::time::timeout(LEARN_EVERY, leaders.changed()).await.ok();
+        was_sweeper = is_sweeper;
+        tokio::time::timeout(LEARN_EVERY, sweepers.changed()).await.ok();
     }
 }
 

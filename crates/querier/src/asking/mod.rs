@@ -1,8 +1,9 @@
-//! From a question to its saved answer: admit it, have the leader sweep the fleet, and save.
+//! From a question to its saved answer: admit it, have the sweeper sweep the fleet, and save.
 
 pub mod admission;
 pub mod earlier_matches;
 pub mod handover;
+mod joined;
 pub mod late;
 pub mod learning;
 pub mod pipeline;

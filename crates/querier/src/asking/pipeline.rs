@@ -1,7 +1,7 @@
 //! From a question to the bytes of its saved answer.
 //!
-//! Under an idempotency key the reply is the saved answer or a refusal, and never an unsaved count.
-//! So every answer that is given under one key is the same, at every querier.
+//! Under an idempotency key the reply is the saved answer or a refusal, and never an unsaved count,
+//! unless the request allows that. So every saved answer under one key is the same, at every querier.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -56,12 +56,18 @@ pub struct Pipeline {
 pub struct Request {
     pub prompt: Prompt,
     pub asker: String,
-    pub idempotency_key: Option<String>,
+    pub idempotency_key: Option<IdempotencyKey>,
     /// Do not put the question to the fleet.
     pub only_if_saved: bool,
     pub watched: Option<WatchId>,
     pub received: Instant,
     pub deadline: Instant,
+}
+
+pub struct IdempotencyKey {
+    pub text: String,
+    /// Whether a count that is not saved is better than a refusal.
+    pub even_if_unsaved: bool,
 }
 
 impl Pipeline {
@@ -90,8 +96,10 @@ impl Pipeline {
         let mut checking = pin!(async {
             match self.look_up(&request, request.halfway()).await {
                 Key::Used(earlier) => Some(replay(&request, earlier)),
-                Key::Unchecked => Some(Err(Refusal::unavailable(KEY_UNCHECKED))),
-                Key::Free => None,
+                Key::Unchecked if request.must_be_saved() => {
+                    Some(Err(Refusal::unavailable(KEY_UNCHECKED)))
+                }
+                Key::Free | Key::Unchecked => None,
             }
         });
         let mut answering = pin!(async {
@@ -125,6 +133,14 @@ impl Pipeline {
     }
 
     async fn collect_and_catch_up(&self, request: &Request) -> Result<Counted, Refusal> {
+        // A querier that is cut off would sweep alone for an answer that it may not give. If its
+        // links came back meanwhile, the fleet would serve that sweep beside the sweeper's.
+        if request.must_be_saved() && !self.ledger.is_well_connected() {
+            let synced = self.sync_since(request.received, request.halfway());
+            if timeout_at(request.halfway().into(), synced).await != Ok(true) {
+                return Err(Refusal::unavailable(KEY_UNCHECKED));
+            }
+        }
         let mut collecting = pin!(self.collect(request));
         let mut syncing = pin!(self.sync_since(request.received, request.deadline));
         tokio::select! {
@@ -154,6 +170,13 @@ impl Pipeline {
         if request.only_if_saved {
             return Err(Refusal::unavailable(NOT_FOUND));
         }
+        // A sweep that could not be saved would only be in the real sweeper's way.
+        if request.must_be_saved()
+            && self.sweeper.is_cut_off()
+            && !self.sync_since(request.received, request.halfway()).await
+        {
+            return Err(Refusal::unavailable(KEY_UNCHECKED));
+        }
         let place = self.admission.admit(&request.asker).ok_or_else(Refusal::overloaded)?;
         let (held, name) = (place.others_held, request.asker.clone());
         let asker = Asker { held, name, goes_first: false, watched: request.watched };
@@ -175,7 +198,7 @@ impl Pipeline {
         // A busy leader's reply may take most of the time for saving, since none is left to ask again.
         let times = (request.deadline - kept, request.deadline - kept / 4);
         // On the heap, since it is large, and the futures that hold it are copied on the stack.
-        let asked = Box::pin(self.sweeper.count(&prompt, asker, times));
+        let asked = Box::pin(self.sweeper.count((&prompt, request.scoped_key()), asker, times));
         let mut counted = timeout_at(request.deadline.into(), asked).await.map_err(|_| {
             Refusal::unavailable("this querier is too busy to answer: ask another")
         })??;
@@ -214,7 +237,7 @@ impl Pipeline {
     }
 
     pub async fn save(&self, request: &Request, counted: Counted) -> Result<Bytes, Refusal> {
-        let (is_current, Counted { mut answer, evidence }) = (counted.is_current(), counted);
+        let (is_current, Counted { mut answer, evidence, .. }) = (counted.is_current(), counted);
         let collected = Instant::now();
         answer.asked_by = Some(request.asker.clone());
         answer.saved = true;
@@ -270,9 +293,9 @@ impl Pipeline {
             saving_ms = saving.as_millis() as u64,
             "answered"
         );
-        match request.idempotency_key {
-            Some(_) if !answer.saved => Err(Refusal::unavailable(NOT_SAVED)),
-            _ => Ok(reply),
+        match request.must_be_saved() && !answer.saved {
+            true => Err(Refusal::unavailable(NOT_SAVED)),
+            false => Ok(reply),
         }
     }
 
@@ -288,7 +311,7 @@ impl Pipeline {
     /// a querier that seems ready confirms it with a sync. A request with a key has just synced, to
     /// check the key.
     async fn is_cut_off(&self, request: &Request) -> bool {
-        let is_unproven = request.idempotency_key.is_none();
+        let is_unproven = !request.must_be_saved();
         // A question may be refused after its halfway point, and a sync with no time always fails.
         let until = request.halfway().max(Instant::now() + SYNC_WAIT).min(request.deadline);
         !self.ledger.status().ready || is_unproven && self.ledger.sync(until).await.is_err()
@@ -347,7 +370,11 @@ impl Request {
 
     /// Prefixes the key with the token's name, so that one token cannot claim another's keys.
     fn scoped_key(&self) -> Option<String> {
-        self.idempotency_key.as_ref().map(|key| format!("{}/{key}", self.asker))
+        self.idempotency_key.as_ref().map(|key| format!("{}/{}", self.asker, key.text))
+    }
+
+    fn must_be_saved(&self) -> bool {
+        self.idempotency_key.as_ref().is_some_and(|key| !key.even_if_unsaved)
     }
 }
 

@@ -1,8 +1,8 @@
 //! Whether what this querier knows of the fleet is what the ledger knows.
 //!
-//! A leader's copy is the truth once it has caught up in its term, and a sync beside each sweep shows
-//! that the term still runs. Any other querier that sweeps catches up meanwhile, and its answer is
-//! held against what it then knows.
+//! A sweeper catches up when its epoch begins, and a sync beside each sweep shows what it has missed
+//! since. Any other querier that sweeps catches up meanwhile, and its answer is held against what it
+//! then knows.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -13,6 +13,7 @@ use tallyproof_presence::State;
 use tallyproof_protocol::Collected;
 use tallyproof_registry::AgentId;
 use tallyproof_sketch::{Answer, CANNOT_RULE_OUT, OUT_OF_TOUCH, Status};
+use tokio::sync::watch;
 use tokio::time::{sleep, sleep_until, timeout, timeout_at};
 
 use crate::deadlines::ledger_deadline;
@@ -32,10 +33,8 @@ const JUST_BACK: &str = "The queriers have just come back from an outage. Hosts 
 
 const ROW: &str = "until";
 const LOOK_EVERY: Duration = Duration::from_millis(250);
-/// How long a querier that has lost the lead tries to catch up. Its disk may be the reason.
-const ONCE_DEPOSED: Duration = Duration::from_millis(300);
 
-/// After an outage, the others get this long to tell the leader who asked them for leave to start.
+/// After an outage, the others get this long to tell the sweeper who asked them for leave to start.
 const NEWCOMERS_PASSED_ON: Duration = Duration::from_millis(500);
 
 /// After a restore, by when every run that a sweep hears has asked for leave again.
@@ -55,8 +54,8 @@ pub struct Standing {
 
 #[derive(Default)]
 pub struct Reign {
-    /// The term in which this querier caught up as the leader.
-    term: Option<u64>,
+    /// The epoch in which this querier caught up as the sweeper.
+    epoch: Option<u32>,
     /// When this querier last saw the ledger at work.
     worked_at: Option<Instant>,
     /// When the last outage ended, and by when every agent has repeated its notice.
@@ -72,6 +71,8 @@ pub struct Known {
     least_version: u32,
     /// The hosts that are switched off, and those that are away, if the sweep may have had others.
     absent: Option<[Arc<Vec<AgentId>>; 2]>,
+    /// Those that give notice during the sweep count as switched off too.
+    off_by_the_end: Option<watch::Receiver<Arc<Vec<AgentId>>>>,
     is_settling: bool,
 }
 
@@ -81,10 +82,18 @@ impl Known {
         collected.registry_version() < self.least_version
     }
 
+    /// For a sweep that the last sweeper began, under the version that was then in force.
+    pub fn accept_version(&mut self) {
+        self.least_version = 0;
+    }
+
     /// Counts a host as unheard unless it is known to be absent, and returns any warning.
     pub fn apply(self, collected: &mut Collected) -> Option<String> {
         let is_outdated = self.outdates(collected);
-        let has_doubted = self.absent.is_some_and(|[off, away]| collected.keep_absent(&off, &away));
+        let later = self.off_by_the_end.map(|it| it.borrow().clone()).unwrap_or_default();
+        let has_doubted = self
+            .absent
+            .is_some_and(|[off, away]| collected.keep_absent(&[&off[..], &later].concat(), &away));
         if is_outdated {
             collected.cut_short();
         }
@@ -96,9 +105,10 @@ impl Known {
 }
 
 /// For an answer that was made out of touch. Its matches stand, but any other host may have a clone
-/// or new labels that only the others know of. Its evidence does not show that, and is never given out.
+/// or new labels that only the others know of, and any number may have enrolled. Its evidence does not
+/// show that, and is never given out.
 pub fn rule_nothing_out(answer: &mut Answer) {
-    answer.allow_for_every_host();
+    answer.allow_for_any_number();
     if answer.count == Some(0) {
         answer.likely_interval = answer.interval;
         if answer.status == Status::Verified {
@@ -108,10 +118,11 @@ pub fn rule_nothing_out(answer: &mut Answer) {
 }
 
 impl Standing {
-    /// Catches up on taking the lead, so that questions need not wait for that.
+    /// Catches up on becoming the sweeper, so that questions need not wait for that.
     pub async fn follow(self: Arc<Self>) {
         self.fleet.settled().await;
         let (mut leaders, mut saved) = (self.ledger.watch_leader(), None);
+        let mut sweepers = self.overlay.role.watch();
         loop {
             let leader = *leaders.borrow_and_update();
             self.prepare(ledger_deadline()).await;
@@ -120,67 +131,75 @@ impl Standing {
                 self.reign().worked_at.is_some_and(|at| at.elapsed() < START_ANYWAY_AFTER);
             let works = leader.is_some()
                 && (is_recent || self.ledger.sync(ledger_deadline()).await.is_ok());
-            if works && (self.term_led().is_some() || !self.ledger.is_leader()) {
+            if works && (self.epoch_led().is_some() || !self.overlay.role.is_mine()) {
                 self.note_working();
             }
-            if works && self.term_led().is_some() {
+            if works && self.epoch_led().is_some() {
                 let settling = self.reign().settling;
                 if settling != saved && self.save_settling(settling).await.is_ok() {
                     saved = settling;
                 }
                 self.clones.tidy().await.ok();
             }
-            timeout(LOOK_EVERY, leaders.changed()).await.ok();
+            tokio::select! {
+                _ = timeout(LOOK_EVERY, leaders.changed()) => {}
+                Ok(()) = sweepers.changed() => {}
+            }
         }
     }
 
-    /// Has a new leader catch up. Returns its term if it leads, and has done so.
-    pub async fn prepare(&self, by: Instant) -> Option<u64> {
-        if self.ledger.is_leader() && self.term_led().is_none() {
+    /// Has a new sweeper catch up. Returns its epoch if this querier is the sweeper, and has done so.
+    pub async fn prepare(&self, by: Instant) -> Option<u32> {
+        if self.overlay.role.is_mine() && self.epoch_led().is_none() {
             timeout_at(by.into(), self.catch_up(by)).await.ok();
         }
-        self.term_led()
+        self.epoch_led()
     }
 
     /// Run it beside a sweep. `led` is what [`Self::prepare`] returned before that began.
-    pub async fn confirm(&self, led: Option<u64>, by: Instant) -> Known {
+    pub async fn confirm(&self, led: Option<u32>, by: Instant) -> Known {
         let confirm = async {
+            let off_before = self.leases.switched_off().borrow().clone();
             if led.is_some() {
                 self.ledger.sync(by).await?;
             }
-            let mut known = match led.is_some() && led == self.term_led() {
-                true => Known::default(),
+            let mut known = match led.is_some() && led == self.epoch_led() {
+                true => self.known_since(&off_before).await?,
                 false => self.catch_up(by).await?,
             };
             let settling = self.reign().settling.filter(|(_, until)| Instant::now() < *until);
             if let Some((since, _)) = settling {
                 let off = self.leases.switched_off_since(since);
+                known.off_by_the_end = None;
                 (known.absent, known.is_settling) = (Some([off.into(), self.away()]), true);
             }
             Ok::<_, Refusal>(known)
         };
-        let (own, mut leaders) = (self.ledger.id(), self.ledger.watch_leader());
-        let deposed = async {
-            leaders.wait_for(|it| led.is_some() && it.is_some_and(|it| it != own)).await.ok();
-            sleep(ONCE_DEPOSED).await;
-        };
-        tokio::select! {
-            outcome = timeout_at(by.into(), confirm) => if let Ok(Ok(known)) = outcome {
-                let back_at = self.reign().back_at;
-                if let Some(back_at) = back_at {
-                    sleep_until(by.min(back_at + NEWCOMERS_PASSED_ON).into()).await;
-                }
-                return known;
-            },
-            () = deposed => {}
+        if let Ok(Ok(known)) = timeout_at(by.into(), confirm).await {
+            let back_at = self.reign().back_at;
+            if let Some(back_at) = back_at {
+                sleep_until(by.min(back_at + NEWCOMERS_PASSED_ON).into()).await;
+            }
+            return known;
         }
         Known { is_out_of_touch: true, absent: Some(<_>::default()), ..Known::default() }
     }
 
-    /// Gives the protocol all that the ledger has. The last leader may have
+    /// Unless the sweeper leads the ledger too, hosts may have switched on just before its copy showed that.
+    async fn known_since(&self, off_before: &Arc<Vec<AgentId>>) -> Result<Known, Refusal> {
+        if self.ledger.is_leader() {
+            return Ok(Known::default());
+        }
+        self.leases.refresh().await?;
+        let off = self.leases.switched_off().borrow().clone();
+        let absent = (!Arc::ptr_eq(&off, off_before)).then(|| [off, self.away()]);
+        Ok(Known { absent, off_by_the_end: Some(self.leases.switched_off()), ..Known::default() })
+    }
+
+    /// Gives the protocol all that the ledger has. The last sweeper may have
     /// used any version of the registry, so none waits out its grace.
     async fn catch_up(&self, by: Instant) -> Result<Known, Refusal> {
-        let term = self.ledger.status().term;
+        let epoch = self.overlay.role.own_epoch();
         self.ledger.sync(by).await?;
         let least_version = self.rollout.hurry().await;
         self.leases.refresh().await?;
@@ -188,7 +207,6 @@ impl Standing {
         self.allow_for_lost_leave().await?;
         self.presence.refresh().await?;
         self.clones.take_over().await?;
-        let leads = self.ledger.is_leader() && self.ledger.status().term == term;
         self.note_working();
         let until_ms: Option<u64> = tables::get(&self.ledger, SETTLING, ROW)?;
         let left = Duration::from_millis(until_ms.unwrap_or(0).saturating_sub(unix_ms()));
@@ -199,11 +217,11 @@ impl Standing {
         self.overlay
             .tell(move |querier, _, _| querier.set_switched_off(off.borrow().clone()))
             .await;
-        if leads {
-            self.overlay.tell(move |querier, _, _| querier.set_term(term)).await;
-            self.reign().term = Some(term);
+        if epoch.is_some() && epoch == self.overlay.role.own_epoch() {
+            self.reign().epoch = epoch;
         }
-        Ok(Known { least_version, absent, ..Known::default() })
+        let off_by_the_end = Some(self.leases.switched_off());
+        Ok(Known { least_version, absent, off_by_the_end, ..Known::default() })
     }
 
     /// After a restore, a host that has started since the backup would fail what it does not match,
@@ -226,7 +244,7 @@ impl Standing {
         Ok(())
     }
 
-    /// Tells the next leader, which may have started too late to know of the outage.
+    /// Tells the next sweeper, which may have started too late to know of the outage.
     async fn save_settling(&self, settling: Option<(Instant, Instant)>) -> Result<(), Refusal> {
         let left = settling.and_then(|(_, until)| until.checked_duration_since(Instant::now()));
         let Some(left) = left else { return Ok(()) };
@@ -237,8 +255,10 @@ impl Standing {
     fn note_working(&self) {
         // With no lease in force, there is none to doubt.
         let has_leases = !self.leases.switched_off().borrow().is_empty();
-        let (longest_retry, leads) =
-            (has_leases.then(|| self.longest_retry()), self.ledger.is_leader());
+        let (longest_retry, leads) = (
+            has_leases.then(|| self.longest_retry()),
+            self.ledger.is_leader() || self.overlay.role.is_mine(),
+        );
         self.reign().note_working(leads, Instant::now(), longest_retry);
     }
 
@@ -250,9 +270,8 @@ impl Standing {
         Arc::new(self.presence.silences().in_state(State::Away).collect())
     }
 
-    fn term_led(&self) -> Option<u64> {
-        let term = self.reign().term;
-        term.filter(|&term| self.ledger.is_leader() && self.ledger.status().term == term)
+    fn epoch_led(&self) -> Option<u32> {
+        self.overlay.role.own_epoch().filter(|&it| Some(it) == self.reign().epoch)
     }
 
     fn reign(&self) -> MutexGuard<'_, Reign> {
@@ -288,7 +307,7 @@ fn retried_within(pause: Duration) -> Duration {
 
 #[cfg(test)]
 mod tests {
-    use tallyproof_sketch::OtherGroups;
+    use tallyproof_sketch::{NO_UPPER_END, OtherGroups};
 
     use super::*;
 
@@ -305,9 +324,9 @@ mod tests {
             ..Answer::default()
         };
         rule_nothing_out(&mut answer);
-        assert_eq!((answer.status, answer.interval), (Status::Verified, Some([5, 100])));
+        assert_eq!((answer.status, answer.interval), (Status::Verified, Some([5, NO_UPPER_END])));
         let groups = [answer.groups.unwrap()[0].interval, answer.other_groups.unwrap().interval];
-        assert_eq!(groups, [[3, 98], [2, 97]]);
+        assert_eq!(groups, [[3, NO_UPPER_END], [2, NO_UPPER_END]]);
     }
 
     #[test]

@@ -1,8 +1,8 @@
 //! Which querier sweeps the fleet.
 //!
-//! A sweep costs little more for a dozen questions than for one. So the ledger's leader sweeps for
-//! all the queriers, and the others forward their questions to it. When the leader is lost or gives
-//! way, its questions go to the next. Only if there is none does a querier sweep for itself, which
+//! A sweep costs little more for a dozen questions than for one. So one querier sweeps for all, and
+//! the others forward their questions to it. When it is lost or hands over, they claim their answers
+//! from its successor. Only if there is none does a querier sweep for itself, which
 //! costs more, and is saved only if that querier is in touch: see [`super::standing`].
 //! [`Forwarding`] has the rules for that.
 
@@ -15,18 +15,17 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tallyproof_ledger::{Ledger, NodeId, wire};
 use tallyproof_protocol::forwarding::{
-    self, Circumstances, Forwarding, Lead, REPLY_TRAVEL, Refused, Step, TIME_TO_ASK_AGAIN, Times,
+    self, Circumstances, Forwarding, Refused, Step, TIME_TO_ASK_AGAIN, Times,
 };
-use tallyproof_protocol::{
-    Collected, Gaps, Health, LastHeard, PathState, Progress, Prompt, ReachDoubt, Time,
-};
+use tallyproof_protocol::{Claim, Copies, Health, LastHeard, PathState, Progress, Prompt, Time};
 use tallyproof_registry::{AgentId, Registry};
-use tallyproof_sketch::{Answer, Evidence, QueryId, Status};
-use tokio::sync::{Notify, oneshot};
-use tokio::time::sleep_until;
+use tallyproof_sketch::{Answer, Evidence, QueryId, Statement, Status};
+use tokio::sync::oneshot;
+use tokio::time::{sleep_until, timeout};
 
 use super::earlier_matches::recall;
-use super::handover::{Handover, PING_EVERY, beats};
+use super::handover::PING_EVERY;
+use super::joined::Joined;
 use super::late::{Followed, LateRecords};
 use super::spelling;
 use super::standing::{Standing, rule_nothing_out};
@@ -36,21 +35,23 @@ use crate::fleet::clones::{Clones, Listened, Newcomer};
 use crate::fleet::presence::hosts::LastSweep;
 use crate::fleet::registry::Fleet;
 use crate::freshness;
-use crate::overlay::{Asker, Overlay, WatchId, unix_ms};
+use crate::overlay::{Asker, Overlay, WatchId};
 use crate::refusal::Refusal;
 
-/// The time that a sweep on trial gets, which is about that of a question.
-const TRIAL_TIME: Duration = Duration::from_millis(3900);
-
+/// A caller may hear of a handover before the querier that it is to.
+const HEARS_OF_HANDOVER_WITHIN: Duration = Duration::from_millis(300);
+/// A new sweeper waits no longer for the ledger, whose sweeper may have been lost too.
+const CATCHES_UP_WITHIN: Duration = Duration::from_millis(100);
 const PASS_ON_NEWCOMERS_EVERY: Duration = Duration::from_secs(1);
 const COPY_PATHS_AGAIN_AFTER: Duration = Duration::from_secs(2);
+const COPY_AGAIN_AFTER: Duration = Duration::from_millis(500);
 const FOLLOW_PACE_EVERY: Duration = Duration::from_millis(500);
 
 pub struct Sweeper {
     ledger: Ledger,
     fleet: Arc<Fleet>,
     overlay: Arc<Overlay>,
-    handover: Arc<Handover>,
+    joined: Arc<Joined<Option<Outcome>>>,
     clones: Arc<Clones>,
     standing: Arc<Standing>,
     pub late: Arc<LateRecords>,
@@ -63,27 +64,35 @@ pub struct Counted {
     pub answer: Answer,
     /// The evidence, encoded as JSON.
     pub evidence: Bytes,
+    /// In place of that, for a monitor's check without witnesses, which is never saved.
+    #[serde(default, with = "as_json")]
+    pub unsigned: Option<Box<Statement>>,
 }
 
 impl Counted {
+    /// `None` if the evidence is of a later release.
+    pub fn statement(&self) -> Option<Statement> {
+        let of_evidence = || Some(Evidence::from_json(&self.evidence).ok()?.statement);
+        self.unsigned.as_deref().cloned().or_else(of_evidence)
+    }
+
     /// Whether it went by what the ledger knew of the fleet. No other answer is saved.
     pub fn is_current(&self) -> bool {
         !self.answer.is_out_of_touch()
     }
 }
 
-/// A call to the leader. Each reply is an `Option`, which is `None` if the leader cannot serve it.
+/// A call to the sweeper. Each reply is an `Option`, which is `None` if the sweeper cannot serve it.
 /// See [`wire`] for how calls and replies may grow.
 #[derive(Serialize, Deserialize)]
 enum Call {
     Count(Box<CountRequest>),
     Health,
-    Reach { from: NodeId, stores: usize },
+    /// This one is from the sweeper, to its successor.
+    Copies(Copies),
     VersionInForce,
     Listen(Newcomer),
     Expect(Running),
-    WantsTrial { from: NodeId },
-    Trial { from: NodeId, lacking: u32, gaps: Gaps },
     Pace,
     Unjudged(Vec<(Newcomer, Duration)>),
     LastSweep,
@@ -108,26 +117,25 @@ struct CountRequest {
     prompt: Prompt,
     held: usize,
     within: Duration,
-    /// The evidence of an earlier attempt that a handover cut short. Relays may have seen who
-    /// testified in it, and it will not be saved. So it is passed on, to tell the next leader which
-    /// hosts the relays might hide.
-    cut_short: Option<Bytes>,
+    claim: Claim,
+    /// Whether the claim comes from an idempotency key, so that another querier may bring it too.
+    is_keyed: bool,
+    /// Whether an earlier sweeper was asked.
+    is_repeat: bool,
     asker: String,
     goes_first: bool,
     watched: Option<WatchId>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 enum Outcome {
-    Counted(Swept),
+    Counted(Box<Swept>),
     Overloaded,
-    /// The leader handed over to another querier. This holds any partial answer that it had.
-    CutShort(Option<Swept>),
-    /// No leader would take this question, for this reason.
+    /// No sweeper would take this question, for this reason.
     Invalid(String),
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Swept {
     counted: Counted,
     /// Whether the querier noticed that it had been frozen.
@@ -145,7 +153,6 @@ impl Outcome {
                 Ended::Answered(counted, circumstances)
             }
             Some(Self::Overloaded) => Ended::Busy(Refusal::overloaded()),
-            Some(Self::CutShort(swept)) => Ended::CutShort(swept.map(Swept::with_circumstances)),
             Some(Self::Invalid(reason)) => Ended::Invalid(Refusal::bad_request(reason)),
             None => Ended::Failed,
         }
@@ -170,19 +177,18 @@ impl Sweeper {
         ledger: Ledger,
         fleet: Arc<Fleet>,
         overlay: Arc<Overlay>,
-        handover: Arc<Handover>,
         standing: Arc<Standing>,
     ) -> Self {
         let clones = standing.clones.clone();
         let late = LateRecords::new(ledger.clone(), fleet.clone(), overlay.clone(), clones.clone());
-        Self { ledger, fleet, overlay, handover, clones, standing, late: late.into() }
+        Self { ledger, fleet, overlay, joined: Joined::new(), clones, standing, late: late.into() }
     }
 
-    /// Gets an answer, from the leader if there is one. The fleet has until `until`, and the leader's
-    /// reply is awaited until `reply_by`.
+    /// Gets an answer, from the sweeper if there is one. The fleet has until `until`, and the sweeper's
+    /// reply is awaited until `reply_by`. Requests with the same `key` and prompt share their sweep.
     pub async fn count(
-        &self,
-        prompt: &Prompt,
+        self: &Arc<Self>,
+        (prompt, key): (&Prompt, Option<String>),
         Asker { held, name, goes_first, watched }: Asker,
         (until, reply_by): (Instant, Instant),
     ) -> Result<Counted, Refusal> {
@@ -191,50 +197,51 @@ impl Sweeper {
         let times =
             Times { asked_at: time(began), collect_until: time(until), reply_by: time(reply_by) };
         let mut question = Forwarding::<_, Counted, _>::new(self.ledger.id(), times);
-        // Each gives the number of its attempt, and how that ended, or `None` if it has only fallen silent.
-        let mut news = FuturesUnordered::new();
-        let (mut leaders, mut attempt) = (self.ledger.watch_leader(), 0);
+        let claim = Claim(key.as_ref().map_or_else(rand::random, |key| {
+            let hash = blake3::hash(&wire::encode(&(key, prompt), Vec::new()));
+            *hash.as_bytes().first_chunk().expect("a hash is longer than a claim")
+        }));
+        let (mut news, mut sweepers, mut attempt) =
+            (FuturesUnordered::new(), self.overlay.role.watch(), 0);
         let reply = loop {
-            let successor_due = time(self.handover.successor_due().unwrap_or(began));
-            let lead = Lead { leader: *leaders.borrow_and_update(), successor_due };
-            let wake_at = match question.next(time(Instant::now()), lead) {
+            let reigning = *sweepers.borrow_and_update();
+            let wake_at = match question.next(time(Instant::now()), reigning) {
                 Step::Reply(reply) => break reply,
                 Step::WaitUntil(at) => began + (at - times.asked_at),
-                Step::Ask { sweeper, within, partial } => {
-                    let (prompt, asker, cut_short) =
-                        (prompt.clone(), name.clone(), partial.map(|it| it.evidence));
+                Step::Ask { sweeper, within } => {
+                    let (prompt, asker) = (prompt.clone(), name.clone());
                     let request = CountRequest {
                         prompt,
                         held,
                         within,
-                        cut_short,
+                        claim,
+                        is_keyed: key.is_some(),
+                        is_repeat: attempt > 0,
                         asker,
                         goes_first,
                         watched,
                     };
-                    let silent = Arc::new(Notify::new());
-                    let ended = self.attempt(sweeper, request, reply_by, silent.clone());
-                    news.push(ended.map(move |it| (attempt, Some(it))).boxed());
-                    news.push(silent.notified_owned().map(move |()| (attempt, None)).boxed());
+                    news.push(
+                        self.attempt(sweeper, request, reply_by)
+                            .map(move |it| (attempt, it))
+                            .boxed(),
+                    );
                     attempt += 1;
                     continue;
                 }
             };
             tokio::select! {
                 biased;
-                Some((attempt, ended)) = news.next() => match ended {
-                    Some(outcome) => question.ended(time(Instant::now()), attempt, outcome),
-                    None => question.fell_silent(time(Instant::now()), attempt),
-                },
-                Ok(()) = leaders.changed() => {}
+                Some((attempt, ended)) = news.next() => question.ended(time(Instant::now()), attempt, ended),
+                Ok(()) = sweepers.changed() => {}
                 () = sleep_until(wake_at.into()) => {}
             }
         };
         let mut counted = reply.map_err(|refused| match refused {
+            // It is the time that was lost which left the next sweeper no room.
+            Refused::BySweeper(refusal) if refusal.is_overload() && attempt > 1 => sweeper_lost(),
             Refused::BySweeper(refusal) => refusal,
-            Refused::LeaderLost => {
-                Refusal::unavailable("the leader was lost during this question: ask again")
-            }
+            Refused::SweeperLost => sweeper_lost(),
         })?;
         if !counted.is_current() {
             rule_nothing_out(&mut counted.answer);
@@ -242,25 +249,29 @@ impl Sweeper {
         Ok(counted)
     }
 
-    /// Has one querier sweep. If that one falls silent, `silent` is notified and the attempt goes on.
+    /// Whether this querier has for some time heard neither a sweeper nor a majority.
+    pub fn is_cut_off(&self) -> bool {
+        self.overlay.role.sweeper().is_none() && !self.ledger.is_well_connected()
+    }
+
+    /// Has one querier sweep.
     async fn attempt(
-        &self,
+        self: &Arc<Self>,
         sweeper: forwarding::Sweeper<NodeId>,
         request: CountRequest,
         reply_by: Instant,
-        silent: Arc<Notify>,
     ) -> Ended {
         Outcome::ended(match sweeper {
-            forwarding::Sweeper::Leader(id) if id == self.ledger.id() => {
-                self.count_as_leader(request).await
+            forwarding::Sweeper::Reigning(id) if id == self.ledger.id() => {
+                self.count_as_sweeper(request).await
             }
-            forwarding::Sweeper::Leader(_) => {
+            forwarding::Sweeper::Reigning(id) => {
                 let call = encode_call(&Call::Count(request.into()));
-                let reply = self.ledger.call_leader_patiently(call, reply_by, &silent).await;
+                let reply = self.ledger.call_peer(id, call, reply_by).await;
                 reply.ok().and_then(|it| decode(&it))
             }
             forwarding::Sweeper::Alone => match self.count_here(request).await {
-                Ok(swept) => Some(Outcome::Counted(swept)),
+                Ok(swept) => Some(Outcome::Counted(swept.into())),
                 Err(refusal) if refusal.is_temporary() => return Ended::Busy(refusal),
                 Err(refusal) => return Ended::Invalid(refusal),
             },
@@ -270,16 +281,16 @@ impl Sweeper {
     /// How far a question has got, if a querier in reach is sweeping for it.
     pub async fn progress(&self, question: WatchId) -> Option<Progress> {
         match self.overlay.progress(question).await {
-            None if !self.ledger.is_leader() => {
+            None if !self.overlay.role.is_mine() => {
                 self.forward(&Call::Progress(question), ledger_deadline()).await
             }
             own => own,
         }
     }
 
-    /// Whether the leader could ask this host without relays. `None` if it is out of reach.
+    /// Whether the sweeper could ask this host without relays. `None` if it is out of reach.
     pub async fn direct_path(&self, agent: AgentId) -> Option<PathState> {
-        match self.ledger.is_leader() {
+        match self.overlay.role.is_mine() {
             true => self.direct_path_here(agent).await,
             false => self.forward(&Call::DirectPath(agent), ledger_deadline()).await,
         }
@@ -298,34 +309,35 @@ impl Sweeper {
         let (call, deadline) = (Call::IsListening(answer.id), ledger_deadline());
         let is_coming = async {
             self.late.is_listening(answer.id)
-                || !self.ledger.is_leader() && self.forward(&call, deadline).await == Some(true)
+                || !self.overlay.role.is_mine() && self.forward(&call, deadline).await == Some(true)
         };
         self.late.read(answer, is_coming).await
     }
 
-    /// Reports this querier's reach to the leader. It is a separate task from [`Handover::ping`],
-    /// so that a hung leader delays no ping.
-    pub async fn report_reach(self: Arc<Self>) {
-        self.fleet.settled().await;
-        loop {
-            tokio::time::sleep(PING_EVERY).await;
-            let stores = self.handover.own_stores();
-            let call = Call::Reach { from: self.ledger.id(), stores };
-            if self.ledger.status().ready
-                && self.forward(&call, ledger_deadline()).await == Some(true)
-            {
-                self.handover.took_over();
-            }
+    /// Sends the successor what the protocol copies to it. Each batch is a call of its own, so that one
+    /// lost packet holds up no other.
+    pub async fn send_copies(self: Arc<Self>) {
+        while let Some((successor, copies)) = self.overlay.next_copies().await {
+            let (sweeper, number) = (self.clone(), copies.number);
+            tokio::spawn(async move {
+                let call = encode_call(&Call::Copies(copies));
+                let reply = sweeper.ledger.call_peer(successor, call, ledger_deadline()).await;
+                if reply.ok().and_then(|it| decode::<()>(&it)).is_some() {
+                    return sweeper.overlay.tell(move |it, _, _| it.confirm_copies(number)).await;
+                }
+                tokio::time::sleep(COPY_AGAIN_AFTER).await;
+                sweeper.overlay.tell(move |it, _, _| it.lose_copies(number)).await;
+            });
         }
     }
 
-    /// Copies the leader's pace, so that a change of leader gives the fleet no more than it can take,
+    /// Copies the sweeper's pace, so that a change of sweeper gives the fleet no more than it can take,
     /// and its news of hosts that are back.
     pub async fn follow_pace(self: Arc<Self>) {
         self.fleet.settled().await;
         loop {
             tokio::time::sleep(FOLLOW_PACE_EVERY).await;
-            if !self.ledger.is_leader()
+            if !self.overlay.role.is_mine()
                 && let Some(pace) = self.forward(&Call::Pace, ledger_deadline()).await
             {
                 self.overlay.tell(move |querier, _, _| querier.set_pace(pace)).await;
@@ -340,60 +352,10 @@ impl Sweeper {
         }
     }
 
-    /// Sweeps once whenever the leader wants to know whether this querier would hear more.
-    pub async fn offer_trials(self: Arc<Self>) {
-        self.fleet.settled().await;
-        let from = self.ledger.id();
-        loop {
-            tokio::time::sleep(2 * PING_EVERY).await;
-            if self.ledger.status().ready
-                && self.handover.has_routes()
-                && self.forward(&Call::WantsTrial { from }, ledger_deadline()).await == Some(true)
-                && let () = self.copy_returns().await
-                && let Some((lacking, gaps)) =
-                    self.sweep_on_trial().await.map(|it| (it.lacking, it.gaps))
-                && let Some(pause) = self
-                    .forward(&Call::Trial { from, lacking, gaps }, ledger_deadline() + TRIAL_TIME)
-                    .await
-            {
-                self.handover.won_trial(pause).await;
-            }
-        }
-    }
-
-    async fn sweep_on_trial(&self) -> Option<Box<Collected>> {
-        tracing::info!("sweeping on trial");
-        let (asker, until) = (
-            Asker { held: 0, name: "trial:".into(), goes_first: true, watched: None },
-            Instant::now() + TRIAL_TIME,
-        );
-        self.overlay.ask(Prompt::trial(), asker, until).await.ok()
-    }
-
-    /// The hosts may simply have come back, or the witnesses of one question may be withheld. So
-    /// unless its pings or its receipts show the fault, the leader asks the same before it gives way.
-    async fn take_trial(&self, from: NodeId, lacking: u32, gaps: Gaps) -> Option<Duration> {
-        let own_lacking = match self.handover.doubt().await? {
-            (ReachDoubt::Shortfall | ReachDoubt::Late, own)
-                if beats(lacking, own) && !self.handover.has_more_gaps(gaps) =>
-            {
-                tokio::select! {
-                    biased;
-                    own = self.sweep_on_trial() => own.filter(|it| it.is_poor)?.lacking,
-                    own = self.handover.is_outdone(lacking, gaps) => own?,
-                }
-            }
-            (_, own) => own,
-        };
-        // The trial took these to be away, and would have lacked them too.
-        let lacking = lacking.saturating_add(self.handover.returns_since_trial().await);
-        self.handover.take_trial(from, (lacking, gaps), own_lacking).await
-    }
-
     pub async fn health(&self) -> Result<Health, Refusal> {
         let health: Health = match self.forward(&Call::Health, ledger_deadline()).await {
             Some(health) => health,
-            None if self.ledger.is_leader() => self.overlay.health().await?,
+            None if self.overlay.role.is_mine() => self.overlay.health().await?,
             None => Health { is_current: false, ..self.overlay.health().await? },
         };
         if !health.is_current {
@@ -406,14 +368,14 @@ impl Sweeper {
         Ok(self.last_sweep().await?.heard)
     }
 
-    /// What the leader last heard, and its word on which notices came after that sweep. Until the
-    /// leader has swept, this is the querier's own copy, which may be hours old.
+    /// What the sweeper last heard, and its word on which notices came after that sweep. Until the
+    /// sweeper has swept, this is the querier's own copy, which may be hours old.
     pub async fn last_sweep(&self) -> Result<LastSweep, Refusal> {
-        let at_leader = match self.ledger.is_leader() {
+        let at_sweeper = match self.overlay.role.is_mine() {
             true => self.last_sweep_here().await,
             false => self.forward(&Call::LastSweep, ledger_deadline()).await,
         };
-        if let Some(last_sweep) = at_leader {
+        if let Some(last_sweep) = at_sweeper {
             return Ok(last_sweep);
         }
         freshness::doubt();
@@ -430,28 +392,36 @@ impl Sweeper {
         Some(LastSweep { heard, later_notices })
     }
 
-    /// Takes the leader's addresses of the hosts that this querier has none for, since its disk may be
+    /// Takes the sweeper's addresses of the hosts that this querier has none for, since its disk may be
     /// old or empty. Most NATs give a host the same address whichever querier it knocks at.
     pub async fn copy_paths(self: Arc<Self>) {
         self.fleet.settled().await;
-        while !self.ledger.is_leader() {
+        while !self.overlay.role.is_mine() {
             if let Some(known) = self.forward(&Call::KnownPaths, ledger_deadline()).await {
                 return self.overlay.tell(|querier, _, _| querier.restore_paths(known)).await;
             }
             tokio::time::sleep(COPY_PATHS_AGAIN_AFTER).await;
         }
+        // It has become the sweeper itself, so it needs them most.
+        for peer in self.ledger.other_queriers() {
+            let call = encode_call(&Call::KnownPaths);
+            let reply = self.ledger.call_peer(peer, call, ledger_deadline()).await;
+            if let Some(known) = reply.ok().and_then(|it| decode(&it)) {
+                self.overlay.tell(|querier, _, _| querier.restore_paths(known)).await;
+            }
+        }
     }
 
-    /// Tells each leader of the agents that asked this querier while there was none.
+    /// Tells each sweeper of the agents that asked this querier while there was none.
     pub async fn pass_on_newcomers(self: Arc<Self>) {
-        let (mut leaders, mut has_failed) = (self.ledger.watch_leader(), false);
+        let (mut sweepers, mut has_failed) = (self.overlay.role.watch(), false);
         loop {
             let pause = if has_failed { PING_EVERY } else { PASS_ON_NEWCOMERS_EVERY };
-            tokio::time::timeout(pause, leaders.changed()).await.ok();
+            tokio::time::timeout(pause, sweepers.changed()).await.ok();
             let newcomers = self.clones.tidy_unjudged();
             has_failed = !newcomers.is_empty()
-                && leaders.borrow().is_some()
-                && !self.ledger.is_leader()
+                && sweepers.borrow().is_some()
+                && !self.overlay.role.is_mine()
                 && self
                     .forward::<()>(&Call::Unjudged(newcomers), ledger_deadline())
                     .await
@@ -459,38 +429,38 @@ impl Sweeper {
         }
     }
 
-    /// Asks the leader, whose sweeps would show it, whether another agent has a newcomer's key.
+    /// Asks the sweeper, whose sweeps would show it, whether another agent has a newcomer's key.
     pub async fn listen(&self, newcomer: Newcomer) -> Result<Listened, Refusal> {
-        if self.ledger.is_leader() {
+        if self.overlay.role.is_mine() {
             return self.listen_here(newcomer).await;
         }
         let listened = self.forward(&Call::Listen(newcomer), ledger_deadline()).await;
-        listened.ok_or_else(leader_out_of_reach)
+        listened.ok_or_else(sweeper_out_of_reach)
     }
 
-    /// Asks the leader when the last sweep began that heard a run of this host with leave.
+    /// Asks the sweeper when the last sweep began that heard a run of this host with leave.
     pub async fn heard_with_leave_s(&self, agent: AgentId) -> Result<u32, Refusal> {
         let own = self.overlay.read(move |it| it.heard_with_leave_s(agent)).await?;
-        if self.ledger.is_leader() {
+        if self.overlay.role.is_mine() {
             return Ok(own);
         }
-        let leaders =
+        let sweepers =
             self.forward::<(u32, bool)>(&Call::HeardWithLeave(agent), ledger_deadline()).await;
-        // A leader that has restarted since the host switched off may know nothing of it.
+        // A sweeper that has restarted since the host switched off may know nothing of it.
         // But saved answers take any match for the earlier run's, even one from the new run.
-        let (leaders, has_answered) = leaders.ok_or_else(leader_out_of_reach)?;
-        Ok(if leaders == 0 && !has_answered { own } else { leaders })
+        let (sweepers, has_answered) = sweepers.ok_or_else(sweeper_out_of_reach)?;
+        Ok(if sweepers == 0 && !has_answered { own } else { sweepers })
     }
 
     async fn listen_here(&self, newcomer: Newcomer) -> Result<Listened, Refusal> {
         let led = self.standing.prepare(ledger_deadline()).await;
-        led.ok_or_else(|| Refusal::unavailable("the leader is changing: try again"))?;
+        led.ok_or_else(|| Refusal::unavailable("the sweeper is changing: try again"))?;
         self.clones.listen(newcomer).await
     }
 
     /// Has the next question wait for a host. The saved states would take many seconds to say so.
     pub async fn expect(&self, running: Running) {
-        if self.ledger.is_leader()
+        if self.overlay.role.is_mine()
             || self.forward::<()>(&Call::Expect(running), ledger_deadline()).await.is_none()
         {
             self.expect_here(running).await;
@@ -505,14 +475,14 @@ impl Sweeper {
     }
 
     /// Whether new questions use a registry of which this holds. Each querier puts a version in force
-    /// by its own timer, so the leader, which sweeps for this one, may be the later of the two.
+    /// by its own timer, so the sweeper, which sweeps for this one, may be the later of the two.
     pub async fn is_in_force(&self, holds: impl FnOnce(&Registry) -> bool) -> bool {
         let Some(own) = self.fleet.registry_in_force().filter(|it| holds(it)) else { return false };
-        let at_leader = self.forward::<u32>(&Call::VersionInForce, ledger_deadline());
-        at_leader.await.is_none_or(|it| it >= own.version)
+        let at_sweeper = self.forward::<u32>(&Call::VersionInForce, ledger_deadline());
+        at_sweeper.await.is_none_or(|it| it >= own.version)
     }
 
-    /// Serves the calls that other queriers forward to this one while it is the leader.
+    /// Serves the calls that other queriers forward to this one while it is the sweeper.
     pub fn serve(self: &Arc<Self>) {
         // Weak, since the ledger keeps the handler and the sweeper keeps the ledger.
         let weak = Arc::downgrade(self);
@@ -527,52 +497,61 @@ impl Sweeper {
         });
     }
 
-    async fn count_as_leader(&self, count_request: CountRequest) -> Option<Outcome> {
-        let began = Instant::now();
-        if self.handover.has_given_way_since(began) {
-            return Some(Outcome::CutShort(None));
+    async fn count_as_sweeper(self: &Arc<Self>, request: CountRequest) -> Option<Outcome> {
+        if !request.is_keyed {
+            return self.count_for_all(request).await;
         }
-        let until = began + count_request.within.saturating_sub(2 * REPLY_TRAVEL);
-        let swept = self.count_here(count_request).await;
-        let is_poor = |it: &Answer| it.status != Status::Verified || !it.unheard_stores.is_empty();
-        let stands = match swept.as_ref().map(|it| &it.counted) {
-            Ok(it) if is_poor(&it.answer) => self.handover.settle(&it.answer, began, until).await,
-            _ => true,
-        };
-        match swept {
-            swept if !stands || self.handover.has_given_way_since(began) => {
-                Some(Outcome::CutShort(swept.ok()))
-            }
-            Ok(swept) if !swept.counted.is_current() => Some(Outcome::CutShort(Some(swept))),
-            Ok(swept) => Some(Outcome::Counted(swept)),
+        let (sweeper, terms) = (self.clone(), (request.claim, Instant::now() + request.within));
+        let work = async move { sweeper.count_for_all(request).await }.boxed();
+        let is_kept = |it: &_| matches!(it, Some(Outcome::Counted(it)) if it.counted.is_current());
+        self.joined.run(terms, work, is_kept).await?
+    }
+
+    /// `None` if this querier is not the sweeper, or has handed the question over.
+    async fn count_for_all(&self, mut request: CountRequest) -> Option<Outcome> {
+        let (began, mut sweepers) = (Instant::now(), self.overlay.role.watch());
+        let is_own = sweepers.wait_for(|&it| it == Some(self.ledger.id()));
+        timeout(HEARS_OF_HANDOVER_WITHIN, is_own).await.ok()?.ok()?;
+        request.within = request.within.saturating_sub(began.elapsed());
+        match self.count_here(request).await {
+            Ok(swept) => Some(Outcome::Counted(swept.into())),
             Err(refusal) if !refusal.is_temporary() => Some(Outcome::Invalid(refusal.reason)),
-            Err(refusal) => refusal.is_overload().then_some(Outcome::Overloaded),
+            Err(refusal) => (refusal.is_overload() && self.overlay.role.is_mine())
+                .then_some(Outcome::Overloaded),
         }
     }
 
     async fn count_here(
         &self,
-        CountRequest { prompt, held, within, cut_short, asker, goes_first, watched }: CountRequest,
+        CountRequest { prompt, held, within, claim, is_repeat, asker, goes_first, watched, .. }: CountRequest,
     ) -> Result<Swept, Refusal> {
         let until = Instant::now() + within;
-        if let Some(json) = cut_short
-            && let Ok(Evidence { statement, .. }) =
-                run_blocking(move || serde_json::from_slice(&json)).await
-        {
-            self.overlay
-                .tell(move |querier, _, _| querier.learn_matches(unix_ms(), &statement))
-                .await;
-        }
         let recalled = recall(&self.ledger, &self.overlay, &prompt.expression).await;
         let outsiders = self.standing.outsiders.known().await?;
+        let mut was_cut_off = self.is_cut_off();
         let (mut collected, late, known, asked) = loop {
-            let led = self.standing.prepare(Instant::now() + within / 4).await;
+            let led = self.standing.prepare(Instant::now() + CATCHES_UP_WITHIN).await;
             let (asker, asked) =
-                (Asker { held, name: asker.clone(), goes_first, watched }, Instant::now());
-            let ((collected, late), known) = tokio::try_join!(
-                self.overlay.ask_and_listen(prompt.clone(), asker, until),
-                async { Ok(self.standing.confirm(led, until).await) },
-            )?;
+                (|| Asker { held, name: asker.clone(), goes_first, watched }, Instant::now());
+            let sweep = async {
+                match self.overlay.claim(claim, asker()).await {
+                    Some(resumed) => Ok((resumed?, true)),
+                    None if is_repeat && within < TIME_TO_ASK_AGAIN => Err(sweeper_lost()),
+                    None => Ok((
+                        self.overlay
+                            .ask_and_listen((prompt.clone(), Some(claim)), asker(), until)
+                            .await?,
+                        false,
+                    )),
+                }
+            };
+            let sweep = sweep.inspect(|_| was_cut_off |= self.is_cut_off());
+            let (((collected, late), was_resumed), mut known) =
+                tokio::try_join!(sweep, async { Ok(self.standing.confirm(led, until).await) },)?;
+            if was_resumed {
+                tracing::info!(id = %collected.answer_id(), "answered by resuming a sweep");
+                known.accept_version();
+            }
             if !known.outdates(&collected) || until < Instant::now() + TIME_TO_ASK_AGAIN {
                 break (collected, late, known, asked);
             }
@@ -598,25 +577,37 @@ impl Sweeper {
                 answer.warnings.extend(spelling::warnings(&registry, &prompt.expression));
             }
             let followed = Followed::new(&evidence.statement, asked, doubted);
-            let evidence = serde_json::to_vec(&evidence).expect("evidence always encodes").into();
-            (Counted { answer, evidence }, followed)
+            let (evidence, unsigned) = match answer.evidence_version {
+                Some(_) => (crate::tables::encode(&evidence).into(), None),
+                None => (Bytes::new(), Some(evidence.statement.into())),
+            };
+            (Counted { answer, evidence, unsigned }, followed)
         };
         let (counted, followed) = run_blocking(conclude).await;
+        // It is back in touch, so this would be saved. But it may have been cut off from the hosts too.
+        if was_cut_off && counted.is_current() && counted.answer.status != Status::Verified {
+            return Err(sweeper_lost());
+        }
         self.late.follow(followed, late);
         Ok(Swept { counted, was_interrupted })
     }
 
-    /// Calls the leader. Returns `None` if the call failed, or the leader could not serve it.
+    /// Calls the sweeper. Returns `None` if the call failed, or the sweeper could not serve it.
     async fn forward<T: DeserializeOwned>(&self, call: &Call, deadline: Instant) -> Option<T> {
-        let reply = self.ledger.call_leader(encode_call(call), deadline).await.ok()?;
-        decode(&reply)
+        let mut sweepers = self.overlay.role.watch();
+        let sweeper = sweepers.borrow_and_update().filter(|&it| it != self.ledger.id())?;
+        tokio::select! {
+            reply = self.ledger.call_peer(sweeper, encode_call(call), deadline) => decode(&reply.ok()?),
+            _ = sweepers.changed() => None,
+        }
     }
 
-    async fn reply(&self, call: Call) -> Bytes {
+    async fn reply(self: &Arc<Self>, call: Call) -> Bytes {
         match call {
-            Call::Count(count_request) => encode(self.count_as_leader(*count_request).await),
-            Call::Reach { from, stores } => {
-                encode(Some(self.handover.take_report(from, stores).await))
+            Call::Count(count_request) => encode(self.count_as_sweeper(*count_request).await),
+            Call::Copies(copies) => {
+                self.overlay.tell(|querier, now, _| querier.keep_copies(now, copies)).await;
+                encode(Some(()))
             }
             Call::Pace => encode(self.overlay.read(|it| it.pace()).await.ok()),
             Call::Returns => encode(self.overlay.read(|it| it.returns()).await.ok()),
@@ -630,13 +621,6 @@ impl Sweeper {
             Call::Expect(running) => {
                 self.expect_here(running).await;
                 encode(Some(()))
-            }
-            Call::WantsTrial { from } => encode(Some(self.handover.wants_trial(from).await)),
-            Call::Trial { from, lacking, gaps } => {
-                let _judging = self.handover.judge(from);
-                let pause = self.take_trial(from, lacking, gaps).await;
-                self.handover.end_trial(from, lacking, gaps).await;
-                encode(pause)
             }
             Call::IsListening(answer) => encode(Some(self.late.is_listening(answer))),
             Call::Progress(question) => encode(self.overlay.progress(question).await),
@@ -655,8 +639,12 @@ impl Sweeper {
     }
 }
 
-fn leader_out_of_reach() -> Refusal {
-    Refusal::unavailable("the leader is out of reach: try again")
+fn sweeper_lost() -> Refusal {
+    Refusal::unavailable("the sweeper was lost during this question: ask again")
+}
+
+fn sweeper_out_of_reach() -> Refusal {
+    Refusal::unavailable("the sweeper is out of reach: try again")
 }
 
 fn encode_call(call: &Call) -> Bytes {
@@ -672,17 +660,18 @@ fn decode<T: DeserializeOwned>(reply: &[u8]) -> Option<T> {
     wire::decode::<Result<T, ()>>(reply).ok()?.ok()
 }
 
-/// Encodes an answer as a JSON string, which is the one form that all its fields are
+/// Encodes an answer or a statement as a JSON string, which is the one form that all its fields are
 /// written for.
 mod as_json {
     use serde::{Deserialize, Deserializer, Serializer, de, ser};
-    use tallyproof_sketch::Answer;
 
-    pub fn serialize<S: Serializer>(answer: &Answer, to: S) -> Result<S::Ok, S::Error> {
-        to.serialize_str(&serde_json::to_string(answer).map_err(ser::Error::custom)?)
+    pub fn serialize<S: Serializer>(value: &impl ser::Serialize, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_str(&serde_json::to_string(value).map_err(ser::Error::custom)?)
     }
 
-    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Answer, D::Error> {
+    pub fn deserialize<'de, D: Deserializer<'de>, T: de::DeserializeOwned>(
+        from: D,
+    ) -> Result<T, D::Error> {
         serde_json::from_str(&String::deserialize(from)?).map_err(de::Error::custom)
     }
 }

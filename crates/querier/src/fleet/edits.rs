@@ -17,7 +17,7 @@ use super::bars::Barred;
 use super::enrolment_request::{EnrolmentRequest, EnrolmentState, REVOKED};
 use super::registry::{Fleet, LoadedRegistry};
 use super::token_uses::Spending;
-use super::{hardware, history, keys, quarantine};
+use super::{hardware, history, keys, quarantine, relay_paths};
 use crate::blocking::{run_blocking, run_queued};
 use crate::deadlines::ledger_deadline;
 use crate::overlay::Overlay;
@@ -33,6 +33,8 @@ const PACE_PER_AGENT: Duration = Duration::from_micros(20);
 /// The least time between versions. Version numbers are Unix seconds, and must not run ahead of the
 /// clock.
 const LEAST_PACE: Duration = Duration::from_secs(1);
+/// Beyond this, a revocation would wait too long, and enrolling a fleet would take the square of its size.
+const MOST_PACE: Duration = Duration::from_secs(10);
 const MAX_EDITS_PER_VERSION: usize = 10_000;
 /// How long a version can wait for enough relays to answer a ping.
 const AWAIT_STALLED_RELAYS: Duration = Duration::from_secs(6);
@@ -41,6 +43,9 @@ const AWAIT_STALLED_RELAYS: Duration = Duration::from_secs(6);
 /// from being saved, or out of the next version.
 pub const HOST_REMOVAL: &str = "!host";
 pub const RELAY_REMOVAL: &str = "!relay";
+/// Extra paths for hosts that have no other. They wait for only a share of the time between versions.
+pub const RESCUE: &str = "!paths";
+const RESCUES_PER_PACE: u32 = 4;
 
 #[derive(Serialize, Deserialize)]
 pub struct Pending {
@@ -131,6 +136,11 @@ impl Edits {
     pub async fn revoke(&self, id: AgentId, agent: &AgentEntry, by: String) -> Result<(), Refusal> {
         let known = self.look_up(HOST_REMOVAL, &agent.host).await?;
         self.queue(&known, Queued::removal(id, agent, by, "host.revoke")).await
+    }
+
+    /// Goes by this querier's copy of the ledger.
+    pub fn is_pending(&self, kind: &str, name: &str) -> Result<bool, Refusal> {
+        Ok(self.ledger.get(PENDING, &pending_key(kind, name))?.is_some())
     }
 
     pub async fn look_up(&self, kind: &str, name: &str) -> Result<Subject, Refusal> {
@@ -228,7 +238,7 @@ impl Edits {
             if rows.is_empty() {
                 empty_at = Some(revision);
             } else if (self.ledger.is_leader() && self.ledger.is_caught_up())
-                && Instant::now() >= self.next_version_due()
+                && Instant::now() >= self.next_version_due(&rows)
                 && let Err(refusal) = self.make_version(rows).await
             {
                 tracing::warn!(refusal.reason, "cannot amend the registry yet");
@@ -236,11 +246,12 @@ impl Edits {
         }
     }
 
-    fn next_version_due(&self) -> Instant {
+    fn next_version_due(&self, rows: &[Row]) -> Instant {
         let newest = self.fleet.newest();
         let relays = newest.registry.serving().count() as u32;
-        newest.arrived
-            + (PACE_PER_RELAY * relays).max(PACE_PER_AGENT * newest.registered).max(LEAST_PACE)
+        let pace = (PACE_PER_RELAY * relays).max(PACE_PER_AGENT * newest.registered).min(MOST_PACE);
+        let is_rescue = rows.iter().any(|row| row.key.starts_with(RESCUE));
+        newest.arrived + (pace / if is_rescue { RESCUES_PER_PACE } else { 1 }).max(LEAST_PACE)
     }
 
     async fn make_version(self: &Arc<Self>, rows: Vec<Row>) -> Result<(), Refusal> {
@@ -379,6 +390,7 @@ impl Edits {
         let unfit = registry.serving().filter(|(_, relay)| unfit.contains(&relay.name));
         let unfit: BTreeSet<RelayId> = unfit.map(|(id, _)| id).collect();
         let amendment = registry.amendment_from(least_version(&self.ledger), &unfit, &batch.edits);
+        let change = relay_paths::audit(change, &self.own_name, registry, &amendment);
         history::Plan::appending(&self.ledger, spending.add_to(change), registry, &amendment)
     }
 }
@@ -398,6 +410,7 @@ fn lays_paths(registry: &Registry, waiting: &[Queued]) -> bool {
         Edit::AddRelay { .. }
         | Edit::PlaceRelay(_)
         | Edit::RemoveRelay(_)
+        | Edit::SetZone(..)
         | Edit::MoveRelay(..) => true,
         _ => false,
     })
@@ -444,8 +457,12 @@ impl Batch {
                 Edit::AddRelay { key, .. } => Some(key),
                 _ => None,
             };
-            let applies =
-                still_applies(registry, &edit) && key.is_none_or(|it| self.keys.insert(it));
+            // A rescue comes first, and is newer than any other set of paths that waits with it.
+            let sets_paths = |it: &Edit| matches!(it, Edit::SetExtraPaths(_));
+            let is_outdated = sets_paths(&edit) && self.edits.iter().any(sets_paths);
+            let applies = !is_outdated
+                && still_applies(registry, &edit)
+                && key.is_none_or(|it| self.keys.insert(it));
             self.edits.extend(applies.then_some(edit));
             return applies;
         };
@@ -479,6 +496,8 @@ fn still_applies(registry: &Registry, edit: &Edit) -> bool {
                 && relays.iter().all(|relay| lowest.contains(relay))
         }
         Edit::Rotate(step) => registry.keys().allow(*step),
+        Edit::SetZone(id, zone) => registry.zone_of(*id) != zone.as_deref(),
+        Edit::SetExtraPaths(paths) => registry.extra_paths != *paths,
         Edit::UseLan(store, lan) => registry.without_lan.contains(store) == *lan,
         Edit::Configure(settings) => registry.settings != *settings,
         Edit::RemoveAgent(id) => registry.agents.get(id.index()).is_some_and(|a| a.until.is_none()),

@@ -11,6 +11,12 @@ use crate::refusal::Refusal;
 use crate::tables::KEYS;
 
 impl Fleet {
+    /// A registry that has every host of this saved answer. The ledger has the answer's version, but
+    /// this querier may still be loading it.
+    pub async fn registry_for(&self, answer: &str) -> Result<Arc<Registry>, Refusal> {
+        Ok(self.kept_with(answer).await?.map_or(self.current().await, |it| it.registry))
+    }
+
     /// If this answer came from a kept store, that store's registry, as far as it could be read.
     pub async fn kept_with(&self, answer: &str) -> Result<Option<KeptRegistry>, Refusal> {
         let Some(name) = self.ledger.kept_with(answer)? else { return Ok(None) };
@@ -31,5 +37,33 @@ impl Fleet {
             registry: Arc::new(registry),
         });
         Ok(cached.insert((name, kept)).1.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use tallyproof_ledger::Change;
+    use tallyproof_registry::SecretKey;
+
+    use super::*;
+    use crate::fleet::keys::KeyFiles;
+    use crate::fleet::registry::LoadedRegistry;
+    use crate::tables::{AMENDMENTS, tests::lone_ledger};
+
+    #[tokio::test]
+    async fn the_lists_of_an_answer_wait_for_a_registry_that_is_still_being_loaded() {
+        let directory = tempfile::tempdir().unwrap();
+        let ledger = lone_ledger(directory.path(), Change::new().put(AMENDMENTS, "2", "")).await;
+        let revision = *ledger.watch(AMENDMENTS).wait_for(|&it| it > 0).await.unwrap();
+        let key = SecretKey::from_seed([1; 32]);
+        let [old, new] = [(); 2].map(|()| Arc::new(Registry::new(key.public(), <_>::default())));
+        let files = KeyFiles { querier_keys: vec![key.clone()], first_fleet_key: key };
+        let fleet = Fleet::new(ledger, files, old, <_>::default());
+
+        let mut reading = Box::pin(fleet.registry_for("answer"));
+        assert!((&mut reading).now_or_never().is_none(), "it took the old registry");
+        fleet.set_newest(LoadedRegistry { registry: new.clone(), revision, ..fleet.newest() });
+        assert!(reading.await.is_ok_and(|it| Arc::ptr_eq(&it, &new)));
     }
 }

@@ -1,6 +1,7 @@
 //! The registry, as this querier knows it.
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
+use std::hash::{BuildHasher, Hash, RandomState};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -69,14 +70,42 @@ pub struct Numbered {
     pub version: u32,
 }
 
-/// Finds agents by host name or key. It is filled when first needed, and never goes stale, because
-/// agents are only appended.
+/// Finds agents by host name or key. It never goes stale, because agents are only appended.
 #[derive(Default)]
 struct HostIndex {
     indexed: usize,
-    agents: HashMap<String, Vec<AgentId>>,
-    /// Indexed by the key's first 8 bytes, which takes a fifth of the memory that whole keys would.
-    keys: BTreeSet<([u8; 8], AgentId)>,
+    names: ByHash,
+    keys: ByHash,
+}
+
+/// Holds no copy of a name or key, so that millions of agents take it a fraction of a second.
+#[derive(Default)]
+struct ByHash {
+    hasher: RandomState,
+    agents: BTreeSet<(u32, AgentId)>,
+}
+
+impl ByHash {
+    /// `values` are those of the agents from `first` on.
+    fn add(&mut self, first: usize, values: impl ExactSizeIterator<Item: Hash>) {
+        let is_most = values.len() > self.agents.len();
+        let entries = values.map(|it| self.hasher.hash_one(it) as u32);
+        let entries = entries.zip((first as u32..).map(AgentId));
+        match is_most {
+            true => self.agents.append(&mut entries.collect()),
+            false => self.agents.extend(entries),
+        }
+    }
+
+    /// The agents of `registry` that may have this value, oldest first.
+    fn candidates(
+        &self,
+        registry: &Registry,
+        value: impl Hash,
+    ) -> impl DoubleEndedIterator<Item = AgentId> {
+        let (hash, end) = (self.hasher.hash_one(value) as u32, registry.agents.len() as u32);
+        self.agents.range((hash, AgentId(0))..(hash, AgentId(end))).map(|&(_, id)| id)
+    }
 }
 
 impl Fleet {
@@ -165,15 +194,14 @@ impl Fleet {
     /// Every agent that has enrolled as `host`, oldest first. Only the last can still be enrolled.
     pub fn agents_named(&self, registry: &Registry, host: &str) -> Vec<AgentId> {
         let index = self.index(registry);
-        let named = index.agents.get(host).into_iter().flatten().copied();
-        named.filter(|agent| agent.index() < registry.agents.len()).collect()
+        let alike = index.names.candidates(registry, host);
+        alike.filter(|id| registry.agents[id.index()].host == host).collect()
     }
 
     /// The last agent to have enrolled with `key`. If that entry has ended, the key was revoked.
     pub fn latest_with_key(&self, registry: &Registry, key: &PublicKey) -> Option<AgentId> {
-        let (start, end) = (key_start(key), AgentId(registry.agents.len() as u32));
         let index = self.index(registry);
-        let mut alike = index.keys.range((start, AgentId(0))..(start, end)).map(|&(_, id)| id);
+        let mut alike = index.keys.candidates(registry, key.0.0);
         alike.rfind(|id| registry.agents[id.index()].key == *key)
     }
 
@@ -191,14 +219,18 @@ impl Fleet {
         }
     }
 
+    /// Spares the first look-up of a host the wait for this.
+    pub fn index_hosts(&self, registry: &Registry) {
+        drop(self.index(registry));
+    }
+
     fn index(&self, registry: &Registry) -> MutexGuard<'_, HostIndex> {
         let mut index = self.hosts.lock().expect("nothing panics while holding the index");
-        for (at, agent) in registry.agents.iter().enumerate().skip(index.indexed) {
-            let named = index.agents.entry(agent.host.clone());
-            named.or_insert_with(|| Vec::with_capacity(1)).push(AgentId(at as u32));
-            index.keys.insert((key_start(&agent.key), AgentId(at as u32)));
-            index.indexed = at + 1;
-        }
+        let first = index.indexed;
+        let new = registry.agents.get(first..).unwrap_or_default();
+        index.names.add(first, new.iter().map(|it| it.host.as_str()));
+        index.keys.add(first, new.iter().map(|it| it.key.0.0));
+        index.indexed += new.len();
         index
     }
 
@@ -217,10 +249,6 @@ impl Fleet {
 /// About how often each relay asks whether there is a newer view.
 pub fn view_checked_every_s(registry: &Registry) -> u32 {
     (registry.relays.len() as u32 / VIEW_CHECKS_PER_S).max(LOOK_AT_MOST_EVERY_S)
-}
-
-fn key_start(key: &PublicKey) -> [u8; 8] {
-    *key.0.0.first_chunk().expect("a key has 32 bytes")
 }
 
 impl LoadedRegistry {

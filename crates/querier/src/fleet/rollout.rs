@@ -130,6 +130,7 @@ impl Rollout {
         if registry.version == old.registry.version {
             return Ok(LoadedRegistry { revision, ..old });
         }
+        self.fleet.index_hosts(&registry);
         let secrets = self.fleet.files.secrets(&self.ledger, &registry)?;
         Ok(LoadedRegistry {
             revision,

@@ -4,4 +4,4 @@ mod questions;
 mod rows;
 
 pub use self::questions::{Pinned, check};
-pub use self::rows::{LAST_CHANGE, LISTS, all, entries, named, publish, withdraw};
+pub use self::rows::{LAST_CHANGE, LISTS, all, entries, hold, named, publish, release, withdraw};

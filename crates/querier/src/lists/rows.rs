@@ -6,9 +6,10 @@
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use tallyproof_api::lists::{NewList, PublishedList, contents};
-use tallyproof_ledger::{Change, Changed, Ledger};
+use tallyproof_ledger::{Change, Changed, Ledger, Scan};
 use tallyproof_protocol::content::{ContentId, id_of};
 use tallyproof_question::list::{self, Encoded, List, ListKind};
+use tallyproof_sketch::ListVersion;
 use tokio::sync::Mutex;
 
 use crate::blocking::run_blocking;
@@ -21,6 +22,8 @@ pub const LISTS: &str = "lists";
 /// One row, which every change to a list expects and replaces, since lists share the room on hosts,
 /// and may share their entries.
 pub const LAST_CHANGE: (&str, &str) = ("list-changes", "last");
+/// An empty row for each version that hosts must keep for an open hunt, by its digest and the hunt.
+const HOLDS: &str = "list-holds";
 const MAX_DESCRIPTION_BYTES: usize = 1000;
 /// One change wins each race, and each querier makes one at a time.
 const ATTEMPTS: usize = 20;
@@ -180,10 +183,58 @@ async fn change<T>(
     Err(busy())
 }
 
-/// Its entries, unless another list has the same.
+/// Adds to `change` that hosts keep these versions for `holder`, whatever becomes of their lists.
+pub fn hold(
+    ledger: &Ledger,
+    change: Change,
+    holder: &str,
+    versions: &[ListVersion],
+) -> Result<Change, Refusal> {
+    let mut change = in_turn(ledger, change, versions)?;
+    for it in versions {
+        if named(ledger, &it.name)?.digest != it.digest {
+            return Err(Refusal::unavailable(format!("{} has just changed: try again", it.name)));
+        }
+        change = change.put(HOLDS, &format!("{}/{holder}", it.digest), Vec::new());
+    }
+    Ok(change)
+}
+
+/// The reverse of [`hold`].
+pub fn release(
+    ledger: &Ledger,
+    change: Change,
+    holder: &str,
+    versions: &[ListVersion],
+) -> Result<Change, Refusal> {
+    let mut change = in_turn(ledger, change, versions)?;
+    for &ListVersion { digest, .. } in versions {
+        if holders(ledger, digest)? <= 1 && all(ledger)?.iter().all(|it| it.digest != digest) {
+            change = content::remove(change, digest);
+        }
+        change = change.delete(HOLDS, &format!("{digest}/{holder}"));
+    }
+    Ok(change)
+}
+
+/// Makes a change about any versions fail if a list changes first.
+fn in_turn(ledger: &Ledger, change: Change, versions: &[ListVersion]) -> Result<Change, Refusal> {
+    let (table, key) = LAST_CHANGE;
+    let last = ledger.get(table, key)?.map(|row| row.revision);
+    Ok(match versions {
+        [] => change,
+        _ => change.expect(table, key, last).put(table, key, Vec::new()),
+    })
+}
+
+fn holders(ledger: &Ledger, digest: ContentId) -> Result<usize, Refusal> {
+    Ok(ledger.scan(HOLDS, Scan { prefix: digest.to_string(), ..Scan::default() })?.len())
+}
+
+/// Its entries, unless another list has the same, or they are held.
 fn own_content(ledger: &Ledger, list: &PublishedList) -> Result<Option<ContentId>, Refusal> {
     let is_shared = all(ledger)?.iter().any(|it| it.digest == list.digest && it.name != list.name);
-    Ok((!is_shared).then_some(list.digest))
+    Ok((!is_shared && holders(ledger, list.digest)? == 0).then_some(list.digest))
 }
 
 fn unknown(ledger: &Ledger, name: &str) -> Refusal {

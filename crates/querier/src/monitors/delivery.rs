@@ -14,7 +14,7 @@ use tallyproof_ledger::{Change, Ledger, Revision, Scan};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
-use super::stored::{DEFINITIONS, EVENTS, OUTBOX, read, rows_of};
+use super::stored::{DEFINITIONS, EVENTS, OUTBOX, read, rows_of, with_pending_calls};
 use super::webhook::{self, Webhooks};
 use crate::deadlines::ledger_deadline;
 use crate::fleet::registry::Fleet;
@@ -41,8 +41,7 @@ pub async fn run(ledger: Ledger, fleet: Arc<Fleet>, webhooks: Arc<Webhooks>) {
         outbox.mark_unchanged();
         tasks.retain(|_, task| !task.is_finished());
         if ledger.is_leader() {
-            for row in ledger.scan(OUTBOX, Scan::default()).unwrap_or_default() {
-                let name = row.key.split('/').next().unwrap_or_default();
+            for name in &with_pending_calls(&ledger).unwrap_or_default() {
                 let start = || tokio::spawn(drain(ledger.clone(), webhooks.clone(), name.into()));
                 tasks.entry(name.into()).or_insert_with(start);
             }

@@ -17,7 +17,7 @@ const MAX_URL_BYTES: usize = 2048;
 const FRAMING: [&str; 6] =
     ["host", "content-length", "transfer-encoding", "connection", "expect", "upgrade"];
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Webhook {
     pub url: String,
     pub format: Format,

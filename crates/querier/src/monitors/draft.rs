@@ -4,12 +4,13 @@ use tallyproof_api::monitor::{Check, Delivery, Event, EventType};
 use tallyproof_ledger::{Change, Changed, Ledger};
 use tallyproof_sketch::Answer;
 
+use super::checks;
 use super::event_log::{self, LoggedEvent};
 use super::memory::{Findings, Memory};
 use super::state::State;
-use super::stored::{CHECKS, EVENTS, KEPT_CHECKS, OUTBOX, STATES, Stored, numbered, prune_events};
+use super::stored::{EVENTS, OUTBOX, STATES, Stored, numbered, prune_events};
 use super::webhook::{self, Particulars, Webhooks};
-use crate::deadlines::ledger_deadline;
+use super::writer::Writer;
 use crate::refusal::Refusal;
 use crate::tables;
 
@@ -42,12 +43,12 @@ impl<'a> Draft<'a> {
         draft
     }
 
-    /// Saves it as the last of the checks that `state` counts. `saved` is the memory that the ledger has.
+    /// Saves it as the monitor's next check. `saved` is the memory that the ledger has.
     pub async fn commit(
         self,
         events: &[EventType],
         saved: &Memory,
-        ledger: &Ledger,
+        (ledger, writer): (&Ledger, &Writer),
         webhooks: &Webhooks,
     ) -> Result<Changed, Refusal> {
         let Self { monitor, mut state, check, mut memory, about } = self;
@@ -57,11 +58,7 @@ impl<'a> Draft<'a> {
             (state.awaited_count, state.awaited_hosts) = (0, Vec::new());
         }
         let mut change = memory.write(saved, name, monitor.expected_by(Change::new()));
-        let number = state.checks - 1;
-        change = change.put(CHECKS, &numbered(name, number), tables::encode(&check));
-        if let Some(oldest) = number.checked_sub(KEPT_CHECKS) {
-            change = change.delete(CHECKS, &numbered(name, oldest));
-        }
+        change = checks::append(ledger, change, name, &mut state, &check)?;
         for &kind in events {
             // The ID is random and not the event's number, which would be reused after a restore.
             let id = webhook::new_id();
@@ -81,7 +78,7 @@ impl<'a> Draft<'a> {
         }
         (state.last_check, state.checked_revision) = (Some(check), monitor.revision);
         change = change.put(STATES, name, tables::encode(&state));
-        let changed = ledger.change(change, ledger_deadline()).await?;
+        let changed = writer.change(change).await?;
         for event in events.iter().filter(|_| changed != Changed::Conflict) {
             tracing::info!(monitor = name, ?event, "a monitor changed");
         }

@@ -10,40 +10,41 @@ use std::time::{Duration, Instant};
 
 use tallyproof_ledger::Revision;
 use tallyproof_registry::AgentId;
-use tallyproof_sketch::{AgentSet, HostSets};
+use tallyproof_sketch::{AgentSet, HostSets, QueryId};
 
 use super::memory::Memory;
 use crate::asking::late::LateVerdicts;
-use crate::asking::sweeper::Counted;
 
-/// Time for a late record to close, and for a group of checks and its rest to end.
-const KEPT_FOR: Duration = Duration::from_secs(30);
+/// Time for a late record to close, and for the next check to end.
+const KEPT_FOR: Duration = Duration::from_secs(45);
 
 /// A check that this querier has saved.
 pub struct Recorded {
     /// The revision of the definition that it used, and how many checks there had been with it.
     pub place: (Revision, u64),
-    pub counted: Counted,
-    pub is_saved: bool,
-    pub hosts: HostSets,
+    pub answer: QueryId,
+    /// Kept only while an earlier check may yet have late verdicts.
+    pub hosts: Option<HostSets>,
     /// Whether the count had fallen, so that its no's count towards ending the alarm.
     pub was_clearing: bool,
     pub at: Instant,
 }
 
 /// A check, and its late verdicts once they have come.
-type Entry = (Arc<Recorded>, Option<Arc<LateVerdicts>>);
+type Entry = (Recorded, Option<Arc<LateVerdicts>>);
 
 /// Each monitor's latest checks, oldest first and with none left out between them.
 #[derive(Default)]
-pub struct RecentChecks(HashMap<String, VecDeque<Entry>>);
+pub struct RecentChecks {
+    checks: HashMap<String, VecDeque<Entry>>,
+    monitors: HashMap<QueryId, String>,
+}
 
 /// The late verdicts of one check that are still their hosts' last word.
 pub struct News {
     pub monitor: String,
-    /// The check that they belong to, and the monitor's latest.
-    pub of: Arc<Recorded>,
-    pub latest: Arc<Recorded>,
+    /// The `place` of the monitor's latest check.
+    pub latest: (Revision, u64),
     matched: AgentSet,
     failed: AgentSet,
     not_matched: AgentSet,
@@ -52,70 +53,75 @@ pub struct News {
 }
 
 impl RecentChecks {
-    pub fn note(&mut self, monitor: &str, check: Recorded) {
-        let (checks, (revision, number)) = (self.0.entry(monitor.into()).or_default(), check.place);
+    pub fn note(&mut self, monitor: &str, mut check: Recorded) {
+        self.monitors.insert(check.answer, monitor.into());
+        let (checks, (revision, number)) =
+            (self.checks.entry(monitor.into()).or_default(), check.place);
         if checks.back().is_some_and(|last| last.0.place != (revision, number - 1)) {
-            checks.clear();
+            checks.drain(..).for_each(|it| drop(self.monitors.remove(&it.0.answer)));
         }
-        checks.push_back((check.into(), None));
+        check.hosts.take_if(|_| checks.is_empty());
+        checks.push_back((check, None));
     }
 
     pub fn forget_old(&mut self, now: Instant) {
-        self.0.retain(|_, checks| {
-            checks.retain(|it| now < it.0.at + KEPT_FOR);
+        self.checks.retain(|_, checks| {
+            while let Some((old, _)) = checks.pop_front_if(|it| it.0.at + KEPT_FOR <= now) {
+                self.monitors.remove(&old.answer);
+            }
             !checks.is_empty()
         });
     }
 
+    pub fn monitor_of(&self, answer: QueryId) -> Option<&String> {
+        self.monitors.get(&answer)
+    }
+
     /// `None` unless they are for one of the checks.
     pub fn take(&mut self, late: Arc<LateVerdicts>) -> Option<News> {
-        let (monitor, at, checks) = self.0.iter_mut().find_map(|(monitor, checks)| {
-            let at = checks.iter().position(|it| it.0.counted.answer.id == late.answer)?;
-            Some((monitor.clone(), at, checks))
-        })?;
-        checks[at].1 = Some(late.clone());
+        let monitor = self.monitor_of(late.answer)?.clone();
+        let checks = self.checks.get_mut(&monitor)?;
+        let at = checks.iter().position(|it| it.0.answer == late.answer)?;
+        checks[at].1 = (at > 0).then(|| late.clone());
         let is_last_word = |&agent: &AgentId| {
             checks.range(at + 1..).all(|(check, late)| {
-                check.hosts.verdict(agent).is_none()
+                check.hosts.as_ref().is_some_and(|it| it.verdict(agent).is_none())
                     && late.as_ref().is_none_or(|it| !it.has(agent))
             })
         };
         let [matched, failed, not_matched] = [&late.matched, &late.failed, &late.not_matched]
             .map(|hosts| hosts.iter().filter(is_last_word).collect());
         let has_stayed_down = checks.range(at..).all(|it| it.0.was_clearing);
-        let (of, latest) = (checks[at].0.clone(), checks.back()?.0.clone());
-        Some(News { monitor, of, latest, matched, failed, not_matched, has_stayed_down })
+        let latest = checks.back()?.0.place;
+        Some(News { monitor, latest, matched, failed, not_matched, has_stayed_down })
     }
 }
 
 impl News {
-    /// Returns the hosts that were not taken to match before.
-    pub fn add_to(&self, memory: &mut Memory) -> Vec<AgentId> {
+    pub fn add_to(&self, memory: &mut Memory) {
         let Self { matched, failed, not_matched, .. } = self;
-        let without = |set: &AgentSet, others: &[&AgentSet]| -> AgentSet {
-            set.iter().filter(|&it| others.iter().all(|other| !other.contains(it))).collect()
-        };
         let known = memory.matches.take().unwrap_or_default();
-        memory.matches =
-            Some(without(&known, &[not_matched]).iter().chain(matched.iter()).collect());
+        memory.matches = Some(known.without(not_matched).with(matched));
+        let untold = memory.untold.take().unwrap_or_default().with(&matched.without(&known));
+        memory.untold = Some(untold).filter(|it| !it.is_empty());
         if let Some(cleared) = &mut memory.cleared {
-            let more = not_matched.iter().filter(|_| self.has_stayed_down);
-            *cleared = without(cleared, &[matched, failed]).iter().chain(more).collect();
+            *cleared = cleared.without(matched).without(failed);
+            if self.has_stayed_down {
+                *cleared = cleared.with(not_matched);
+            }
         }
         if let Some(excused) = &mut memory.excused {
-            *excused = without(excused, &[matched, failed, not_matched]);
+            *excused = excused.without(matched).without(failed).without(not_matched);
         }
         if let Some(waived) = &mut memory.waived {
-            *waived = without(waived, &[matched, not_matched]);
+            *waived = waived.without(matched).without(not_matched);
         }
-        without(matched, &[&known]).iter().collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use tallyproof_registry::Bytes;
-    use tallyproof_sketch::Answer;
 
     use super::*;
 
@@ -127,12 +133,10 @@ mod tests {
     fn recent(checks: &[(u8, &[u32], bool)]) -> RecentChecks {
         let mut recent = RecentChecks::default();
         for &(number, unheard, was_clearing) in checks {
-            let answer = Answer { id: Bytes([number; 16]), ..Answer::default() };
             let check = Recorded {
                 place: (1, number.into()),
-                counted: Counted { answer, evidence: <_>::default() },
-                is_saved: false,
-                hosts: HostSets { unheard: set(unheard), ..HostSets::default() },
+                answer: Bytes([number; 16]),
+                hosts: Some(HostSets { unheard: set(unheard), ..HostSets::default() }),
                 was_clearing,
                 at: Instant::now(),
             };
@@ -155,7 +159,7 @@ mod tests {
             let mut memory = Memory { matches: Some(set(&[1, 3])), ..Memory::default() };
             order
                 .iter()
-                .for_each(|&it| _ = recent.take(records[it].clone()).unwrap().add_to(&mut memory));
+                .for_each(|&it| recent.take(records[it].clone()).unwrap().add_to(&mut memory));
             assert_eq!(memory.matches, Some(set(&[1, 2])), "{order:?}");
         }
     }

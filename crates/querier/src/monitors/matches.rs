@@ -12,7 +12,7 @@ pub struct Matches {
     /// Those that matched before, and have now said neither yes nor no.
     pub unconfirmed: Vec<AgentId>,
     /// Those that match now, and were not taken to before.
-    pub new: Vec<AgentId>,
+    pub new: AgentSet,
 }
 
 impl Matches {
@@ -22,15 +22,15 @@ impl Matches {
             true => fleet.successor(&verdicts.registry, agent).unwrap_or(agent),
             false => agent,
         };
-        let before = AgentSet::from_iter(before.iter().map(present));
+        let matched = &verdicts.statement.hosts.matched;
+        let missing = AgentSet::from_iter(before.without(matched).iter().map(present));
         let is_open = |&agent: &AgentId| {
             matches!(verdicts.of(agent), None | Some(Verdict::Error | Verdict::Lacking))
         };
-        let unconfirmed = Vec::from_iter(before.iter().filter(is_open));
-        let matched = &verdicts.statement.hosts.matched;
+        let unconfirmed = Vec::from_iter(missing.iter().filter(is_open));
         Self {
-            all: matched.iter().chain(unconfirmed.iter().copied()).collect(),
-            new: matched.iter().filter(|&it| !before.contains(it)).collect(),
+            all: matched.with(&unconfirmed.iter().copied().collect()),
+            new: matched.without(before).without(&missing),
             unconfirmed,
         }
     }

@@ -10,8 +10,9 @@ use tallyproof_sketch::{AgentSet, Answer, HostSets, Sample, Verdict};
 
 use super::clearing::{Clearing, excused_from, still_excused};
 use super::matches::Matches;
+use super::silence::{Fates, Silence};
 use super::state;
-use super::stored::{CLEARED, EXCUSED, MATCHES, WAIVED};
+use super::stored::{CLEARED, EXCUSED, MATCHES, UNTOLD, WAIVED};
 use super::verdicts::{MAX_NAMED, Verdicts};
 use crate::fleet::registry::Fleet;
 use crate::refusal::Refusal;
@@ -28,6 +29,8 @@ pub struct Memory {
     pub cleared: Option<AgentSet>,
     /// The hosts that a person has excused from the open alarm, until they say yes or no.
     pub waived: Option<AgentSet>,
+    /// The new matches that came too late for their check. They are new at the next.
+    pub untold: Option<AgentSet>,
 }
 
 /// One answer, and all else that a check depends on.
@@ -40,12 +43,14 @@ pub struct Sighting<'a> {
     pub turned_away: Vec<String>,
     /// The hosts that may have clones. Neither an earlier no nor a long silence speaks for those.
     pub doubted: AgentSet,
+    pub silence: Silence,
 }
 
 /// A check, and the first names of the hosts that it counts.
 pub struct Findings {
     pub check: Check,
     pub memory: Memory,
+    pub silence: Silence,
     pub hosts: HostSets,
     pub unconfirmed_hosts: Vec<String>,
     pub awaited_hosts: Vec<String>,
@@ -60,6 +65,7 @@ impl Memory {
             excused: get(EXCUSED)?,
             cleared: get(CLEARED)?,
             waived: get(WAIVED)?,
+            untold: get(UNTOLD)?,
         })
     }
 
@@ -72,24 +78,41 @@ impl Memory {
         })
     }
 
+    /// The earlier matches that count against the threshold.
+    pub fn known(&self) -> AgentSet {
+        let none = AgentSet::default();
+        self.matches.as_ref().unwrap_or(&none).without(self.waived.as_ref().unwrap_or(&none))
+    }
+
     pub fn end_alarm(&mut self) {
         (self.excused, self.cleared, self.waived) = (None, None, None);
     }
 
     pub fn take_in(self, sighting: Sighting, fleet: &Fleet) -> Findings {
-        let Sighting { at, above, answer, verdicts, mut turned_away, doubted } = sighting;
-        let undoubted = |set: AgentSet| set.iter().filter(|&it| !doubted.contains(it)).collect();
+        let Sighting { at, above, answer, verdicts, mut turned_away, doubted, mut silence } =
+            sighting;
+        let undoubted = |set: AgentSet| set.without(&doubted);
         let hosts = &verdicts.statement.hosts;
         let is_open = |&it: &_| !matches!(verdicts.of(it), Some(Verdict::Match | Verdict::NoMatch));
         let waived: AgentSet = self.waived.unwrap_or_default().iter().filter(is_open).collect();
-        let known = self.matches.unwrap_or_default();
-        let known = known.iter().filter(|&it| !waived.contains(it)).collect();
+        let known = self.matches.unwrap_or_default().without(&waived);
         let matches = Matches::after(&known, &verdicts, fleet);
         let mut check = state::answered(at, answer, matches.unconfirmed.len() as u64);
-        check.new_matches = matches.new.len() as u64;
+        let new = matches.new.with(&self.untold.unwrap_or_default());
+        let new = Vec::from_iter(new.iter().filter(|&it| matches.all.contains(it)));
+        check.new_matches = new.len() as u64;
         check.reason = check.reason.or_else(|| blind_spot(&verdicts.statement.sample()));
 
         let is_above = matches.all.len() > above.into();
+        let counts = verdicts.statement.coverage.fleet;
+        let silent = silence.judge(fates(&known, &matches, hosts), hosts.matched.len(), counts);
+        // An open alarm says more than this would, and its matches have testified.
+        if let Some(silent) = silent.filter(|_| !is_above && self.excused.is_none()) {
+            check.reason.get_or_insert(format!(
+                "{silent} hosts that matched have gone silent, which chance does not explain: look \
+                 at the unconfirmed hosts, and expire or revoke any that are gone"
+            ));
+        }
         let (mut cleared, mut awaited_hosts) = (None, Vec::new());
         let excused = self.excused.map(|it| undoubted(still_excused(&it, hosts)));
         if let Some(excused) = excused.as_ref().filter(|_| !is_above) {
@@ -104,23 +127,33 @@ impl Memory {
         let excused = excused.or_else(|| is_above.then(|| excused_from(hosts)));
         let waived = Some(waived).filter(|it| !it.is_empty());
         Findings {
+            silence,
             check,
             awaited_hosts,
             unconfirmed_hosts: verdicts.names(&matches.unconfirmed),
-            new_hosts: verdicts.names(&matches.new),
-            memory: Self { matches: Some(matches.all), excused, cleared, waived },
+            new_hosts: verdicts.names(&new),
+            memory: Self { matches: Some(matches.all), excused, cleared, waived, untold: None },
             hosts: verdicts.statement.hosts,
         }
     }
 
-    fn rows(&self) -> [(&'static str, &Option<AgentSet>); 4] {
+    fn rows(&self) -> [(&'static str, &Option<AgentSet>); 5] {
         [
             (MATCHES, &self.matches),
             (EXCUSED, &self.excused),
             (CLEARED, &self.cleared),
             (WAIVED, &self.waived),
+            (UNTOLD, &self.untold),
         ]
     }
+}
+
+fn fates(before: &AgentSet, matches: &Matches, hosts: &HostSets) -> Fates {
+    let [unheard, away, failed] = [&hosts.unheard, &hosts.away, &hosts.failed]
+        .map(|set| matches.unconfirmed.iter().filter(|&&it| set.contains(it)).count() as u64);
+    let matched_again = hosts.matched.len() - matches.new.len();
+    let cured = before.len().saturating_sub(matched_again + matches.unconfirmed.len() as u64);
+    Fates { left: matched_again + failed, cured, unheard, away }
 }
 
 /// Why an outbreak could pass unseen, even if the answer is verified.

@@ -1,159 +1,46 @@
-//! Monitors: questions that the ledger's leader asks on a schedule, and webhooks that it calls.
+//! Monitors: questions that the sweeper asks on a schedule, and webhooks that the ledger's leader calls.
 //!
 //! All that a monitor knows is in the ledger. A check, the state that follows from it and the
 //! events that it causes are one change, which is conditional on the previous state. So any new
-//! leader carries on from there, and two queriers that both think they lead cannot make the same
+//! sweeper carries on from there, and two queriers that both think they lead cannot make the same
 //! event twice.
 
+pub mod apply;
+mod book;
+mod call_turns;
+mod checking;
+mod checks;
 mod clearing;
 pub mod delivery;
-mod destination;
+pub mod destination;
 mod draft;
+pub mod edits;
 pub mod event_log;
 mod late;
+pub mod listing;
 mod matches;
 mod memory;
 pub mod outage;
 mod overlap;
 pub mod owners;
-mod rest;
 pub mod schedule;
+mod silence;
 mod state;
 pub mod stored;
+mod turns;
 mod upgrade;
 mod verdicts;
 mod waivers;
 pub mod webhook;
+mod writer;
 
-use std::sync::Arc;
-use std::time::Instant;
+use tallyproof_api::monitor::{Monitor, MonitorHistory};
+use tallyproof_api::token::Role;
+use tallyproof_ledger::{Ledger, Scan};
 
-use serde::de::DeserializeOwned;
-use tallyproof_api::monitor::{DeliveryState, Excuse, Monitor, MonitorHistory, NewMonitor};
-use tallyproof_api::period;
-use tallyproof_api::token::{Role, Token};
-use tallyproof_ledger::{Change, Ledger, Scan};
-use tallyproof_question::Question;
-
-use self::stored::{
-    CHECKS, CLEARED, DEFINITIONS, Definition, EVENTS, EXCUSED, MATCHES, OUTBOX, STATES, Stored,
-    WAIVED, find, missing, read, read_all, rows_of,
-};
-use crate::access::sensitive;
-use crate::access::tokens::TokenStore;
-use crate::blocking::run_queued;
-use crate::deadlines::ledger_deadline;
-use crate::fleet::registry::Fleet;
+use self::stored::{EVENTS, find, rows_of};
 use crate::refusal::Refusal;
-use crate::{indicators, lists, tables};
-
-const MAX_EVERY_S: u32 = 7 * 24 * 3600;
-
-/// Creates or replaces a monitor. A monitor that was firing keeps firing until checks show that it
-/// has recovered.
-pub async fn set(
-    ledger: &Ledger,
-    tokens: &TokenStore,
-    by: &Token,
-    name: &str,
-    new: NewMonitor,
-) -> Result<Monitor, Refusal> {
-    let question = Question::compile(&new.expression)?;
-    indicators::check(ledger, &question).await?;
-    lists::check(ledger, &question).await?;
-    if !(1..=MAX_EVERY_S).contains(&new.every_s) {
-        return Err(Refusal::bad_request(format!("`every_s` must be from 1 to {MAX_EVERY_S}")));
-    }
-    period::check(new.since_s, std::slice::from_ref(&question)).map_err(Refusal::bad_request)?;
-    if new.since_s.is_some_and(|it| it < new.every_s) {
-        return Err(Refusal::bad_request(
-            "the period is shorter than the time between checks, so much would pass unseen: lengthen it",
-        ));
-    }
-    let origin = new.webhook.as_deref().map(destination::check_url).transpose()?;
-    new.secret.as_deref().map(destination::check_secret).transpose()?;
-    let headers = new.headers.as_ref().map(destination::check_headers).transpose()?;
-    if origin.is_none() && headers.is_some_and(|it| !it.is_empty()) {
-        return Err(Refusal::bad_request("`headers` needs a `webhook` to send them to"));
-    }
-    let subject = format!(
-        "{name} (owner {}, every {} s, above {}, webhook {}): {}{}",
-        new.owner.as_ref().unwrap_or(&by.name),
-        new.every_s,
-        new.above,
-        origin.as_deref().unwrap_or("none"),
-        new.expression,
-        new.since_s.map_or(String::new(), |it| format!(", over {it} s"))
-    );
-    change(ledger, name, |old| {
-        old.iter().try_for_each(|old| owners::check_change(by, &old.definition))?;
-        sensitive::check_question(ledger, by, &question)?;
-        owners::check_settings(tokens, by, &new)?;
-        let change = tables::audited(&by.name, "monitor.set", &subject);
-        let definition = Definition::new(name, &new, by, old.map(|old| &old.definition));
-        let mut change = change.put(DEFINITIONS, name, tables::encode(&definition));
-        let Some(old) = old else { return owners::take_place(ledger, by, change) };
-        let mut state = old.state.clone();
-        // A call that is still pending goes to the new webhook anyway.
-        let is_moved = new.webhook.is_some() && definition.url() != old.definition.url();
-        let delivery = old.alarm(ledger)?.and_then(|alarm| alarm.delivery);
-        state.has_new_webhook |=
-            is_moved && delivery.is_none_or(|it| it.state != DeliveryState::Pending);
-        state.owes_health |= is_moved && old.health_call(ledger)? == Some(DeliveryState::Delivered);
-        if old.definition.expression != new.expression || old.definition.since_s != new.since_s {
-            // The old question's counts would mislead. Its matches stay if they are what keeps the
-            // monitor firing, or rewording the question would end the alert.
-            if state.firing_since.is_none() {
-                change = change.delete(MATCHES, name);
-            }
-            // A no to the old question is none to the new one.
-            change = change.delete(CLEARED, name);
-            (state.last_check, change) = (None, clear(ledger, change, CHECKS, name)?);
-            state.warnings.clear();
-        } else if !is_moved {
-            return Ok(change);
-        }
-        Ok(change.put(STATES, name, tables::encode(&state)))
-    })
-    .await?;
-    let stored = read(ledger, name)?.ok_or_else(|| Refusal::unavailable("try again"))?;
-    let secret = stored.definition.webhook.as_ref().filter(|_| by.role == Role::Admin);
-    Ok(Monitor { secret: secret.map(|it| it.secret.clone()), ..stored.view(ledger, by.role)? })
-}
-
-/// Deletes a monitor and its history. The answers that it saved stay.
-pub async fn delete(ledger: &Ledger, by: &Token, name: &str) -> Result<(), Refusal> {
-    change(ledger, name, |old| {
-        owners::check_change(by, &old.ok_or_else(|| missing(name))?.definition)?;
-        let change = tables::audited(&by.name, "monitor.delete", name);
-        let rows = [DEFINITIONS, STATES, MATCHES, EXCUSED, CLEARED, WAIVED];
-        let change = rows.into_iter().fold(change, |change, table| change.delete(table, name));
-        let clear = |change, table| clear(ledger, change, table, name);
-        [CHECKS, EVENTS, OUTBOX].into_iter().try_fold(change, clear)
-    })
-    .await
-}
-
-/// Has a monitor's open alarm wait for these hosts no longer.
-pub async fn excuse(
-    ledger: &Ledger,
-    fleet: Arc<Fleet>,
-    by: &Token,
-    name: &str,
-    excuse: Excuse,
-) -> Result<(), Refusal> {
-    let named = excuse.clone();
-    let hosts = run_queued(move || waivers::hosts_of(&fleet, &named)).await?;
-    change(ledger, name, |old| {
-        waivers::grant(ledger, by, old.ok_or_else(|| missing(name))?, (&excuse, &hosts))
-    })
-    .await
-}
-
-/// Every monitor in this querier's copy, with the details that `role` may see.
-pub fn list(ledger: &Ledger, role: Role) -> Result<Vec<Monitor>, Refusal> {
-    read_all(ledger)?.iter().map(|stored| stored.view(ledger, role)).collect()
-}
+use crate::tables;
 
 pub async fn show(ledger: &Ledger, role: Role, name: &str) -> Result<Monitor, Refusal> {
     find(ledger, name).await?.view(ledger, role)
@@ -161,46 +48,9 @@ pub async fn show(ledger: &Ledger, role: Role, name: &str) -> Result<Monitor, Re
 
 pub async fn history(ledger: &Ledger, name: &str, limit: usize) -> Result<MonitorHistory, Refusal> {
     find(ledger, name).await?;
+    let events = ledger.scan(EVENTS, Scan { reverse: true, limit, ..rows_of(name) })?;
     Ok(MonitorHistory {
-        checks: newest(ledger, CHECKS, name, limit)?,
-        events: newest(ledger, EVENTS, name, limit)?,
+        checks: checks::newest(ledger, name, limit)?,
+        events: events.iter().map(tables::decode).collect::<Result<_, _>>()?,
     })
-}
-
-/// Commits what `make` builds from the monitor as it stands. It tries again if a check, or another
-/// new monitor, is recorded in between.
-async fn change(
-    ledger: &Ledger,
-    name: &str,
-    make: impl Fn(Option<&Stored>) -> Result<Change, Refusal>,
-) -> Result<(), Refusal> {
-    let last_try = ledger_deadline();
-    loop {
-        ledger.sync(ledger_deadline()).await?;
-        let old = read(ledger, name)?;
-        let change = match &old {
-            Some(old) => old.expected_by(make(Some(old))?),
-            None => make(None)?.expect(DEFINITIONS, name, None),
-        };
-        let conflict = format!("{name} was changed meanwhile: try again");
-        match tables::commit(ledger, change, &conflict).await {
-            Err(refusal) if refusal.reason == conflict && Instant::now() < last_try => {}
-            outcome => return outcome,
-        }
-    }
-}
-
-fn newest<T: DeserializeOwned>(
-    ledger: &Ledger,
-    table: &str,
-    name: &str,
-    limit: usize,
-) -> Result<Vec<T>, Refusal> {
-    let scan = Scan { reverse: true, limit, ..rows_of(name) };
-    ledger.scan(table, scan)?.iter().map(tables::decode).collect()
-}
-
-fn clear(ledger: &Ledger, change: Change, table: &str, name: &str) -> Result<Change, Refusal> {
-    let rows = ledger.scan(table, rows_of(name))?;
-    Ok(rows.iter().fold(change, |change, row| change.delete(table, &row.key)))
 }

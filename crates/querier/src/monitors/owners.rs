@@ -2,7 +2,7 @@
 
 use tallyproof_api::monitor::NewMonitor;
 use tallyproof_api::token::{Role, Token};
-use tallyproof_ledger::{Change, Ledger};
+use tallyproof_ledger::{Change, Ledger, Scan};
 
 use super::stored::{DEFINITIONS, Definition};
 use crate::access::sign_on;
@@ -10,11 +10,11 @@ use crate::access::tokens::TokenStore;
 use crate::refusal::Refusal;
 use crate::tables;
 
-/// One row, which every new monitor expects and replaces, so that racing requests cannot each take
-/// the last place.
+/// One row, which a new monitor expects and replaces once few places are left, so that racing
+/// requests cannot each take the last. The table has such a row for each analyst's places too.
 pub const NEWEST: (&str, &str) = ("monitor-quota", "newest");
 
-const MAX_MONITORS: usize = 200;
+const MAX_MONITORS: usize = 5000;
 /// The last places, which only admins can fill.
 const KEPT_FOR_ADMINS: usize = 50;
 const MAX_PER_ANALYST: usize = 20;
@@ -58,24 +58,48 @@ pub fn check_owner(by: &Token, monitor: &Definition) -> Result<(), Refusal> {
     }
 }
 
-/// Makes `change` take a place for one more monitor, if there is one for `by`.
-pub fn take_place(ledger: &Ledger, by: &Token, change: Change) -> Result<Change, Refusal> {
-    let (table, key) = NEWEST;
-    let newest = ledger.get(table, key)?.map(|row| row.revision);
-    let all: Vec<Definition> = tables::all(ledger, DEFINITIONS)?;
-    let (total, own) = (all.len(), all.iter().filter(|it| it.owner() == by.name).count());
-    let is_admin = by.role == Role::Admin;
-    let problem = if total >= MAX_MONITORS {
-        format!("there are {total} monitors: delete some")
-    } else if !is_admin && own >= MAX_PER_ANALYST {
-        format!(
-            "{} has {own} monitors, and an analyst may have {MAX_PER_ANALYST}: delete some",
-            by.name
-        )
-    } else if !is_admin && total >= MAX_MONITORS - KEPT_FOR_ADMINS {
-        format!("there are {total} monitors, and the other places are kept for admins: delete some")
-    } else {
-        return Ok(change.expect(table, key, newest).put(table, key, Vec::new()));
+/// Makes `change` take places for this many more monitors, if there are so many for `by`.
+pub fn take_places(
+    ledger: &Ledger,
+    by: &Token,
+    more: usize,
+    mut change: Change,
+) -> Result<Change, Refusal> {
+    if more == 0 {
+        return Ok(change);
+    }
+    let ((table, shared), own, is_admin) =
+        (NEWEST, format!("of:{}", by.name), by.role == Role::Admin);
+    let rows = [(shared, ledger.get(table, shared)?), (&own, ledger.get(table, &own)?)];
+    let taken = match is_admin {
+        true => (ledger.scan(DEFINITIONS, Scan::default())?.len(), 0),
+        false => places_taken(by, &tables::all(ledger, DEFINITIONS)?),
     };
-    Err(Refusal::conflict(problem))
+    check_room(by, taken, more)?;
+    let are_scarce = [taken.0 + more > MAX_MONITORS - 2 * KEPT_FOR_ADMINS, !is_admin];
+    for ((key, row), _) in rows.into_iter().zip(are_scarce).filter(|it| it.1) {
+        change = change.expect(table, key, row.map(|it| it.revision)).put(table, key, Vec::new());
+    }
+    Ok(change)
+}
+
+/// How many monitors there are, and how many of them `by` owns.
+pub fn places_taken(by: &Token, all: &[Definition]) -> (usize, usize) {
+    (all.len(), all.iter().filter(|it| it.owner() == by.name).count())
+}
+
+pub fn check_room(by: &Token, (total, own): (usize, usize), more: usize) -> Result<(), Refusal> {
+    let (total, own, is_admin) = (total + more, own + more, by.role == Role::Admin);
+    let problem = if more == 0 {
+        return Ok(());
+    } else if total > MAX_MONITORS {
+        format!("there would be {total} monitors, and there can be {MAX_MONITORS}")
+    } else if !is_admin && own > MAX_PER_ANALYST {
+        format!("{} would have {own} monitors, and an analyst may have {MAX_PER_ANALYST}", by.name)
+    } else if !is_admin && total > MAX_MONITORS - KEPT_FOR_ADMINS {
+        format!("there would be {total} monitors, and the last places are kept for admins")
+    } else {
+        return Ok(());
+    };
+    Err(Refusal::conflict(format!("{problem}: delete some")))
 }

@@ -1,96 +1,53 @@
-//! The leader checks the monitors that are due, as many together as one sweep has room for.
+//! The sweeper starts the checks that are due, in groups that each fit a sweep.
 
-use std::collections::{HashMap, HashSet};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::collections::HashSet;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
-use futures_util::FutureExt;
+use futures_util::{FutureExt, future::join_all};
 use jiff::Timestamp;
-use tallyproof_api::monitor::{DeliveryState, Health};
-use tallyproof_ledger::{Changed, Ledger, Revision};
-use tallyproof_protocol::Prompt;
-use tallyproof_sketch::{Answer, AskOptions, Evidence, Query, Serial};
+use tallyproof_ledger::Ledger;
 use tokio::sync::broadcast::Receiver;
 use tokio::task::JoinSet;
+use tokio::time::sleep;
 
-use super::draft::Draft;
-use super::late::{News, RecentChecks, Recorded};
-use super::memory::{Findings, Memory, Sighting};
-use super::overlap::ask_beside;
-use super::rest::Rest;
-use super::state::State;
-use super::stored::{DEFINITIONS, Definition, Stored, read, read_all};
-use super::verdicts::{Verdicts, names};
+use super::checking::Checker;
+use super::stored::{DEFINITIONS, Stored, read_all};
+use super::turns;
 use super::webhook::Webhooks;
-use super::{state, upgrade};
-use crate::asking::handover::{Handover, PING_EVERY};
+use crate::asking::handover::Handover;
 use crate::asking::late::LateVerdicts;
-use crate::asking::pipeline::{self, Pipeline};
+use crate::asking::pipeline::Pipeline;
 use crate::asking::standing::Standing;
-use crate::asking::sweeper::Counted;
 use crate::blocking::run_blocking;
-use crate::deadlines::REPLY_WITHIN;
 use crate::fleet::registry::Fleet;
-use crate::overlay::Asker;
-use crate::refusal::Refusal;
+use crate::overlay::Role;
 
-/// Well under what a sweep carries, so that analysts' questions can still join it.
-const MAX_TOGETHER: usize = 12;
-const MAX_BYTES_TOGETHER: usize = 600;
+/// So many groups may be under way or waiting for a sweep. Other monitors wait here, where owners
+/// take turns.
+const GROUPS: RangeInclusive<usize> = 2..=8;
+/// A group that takes longer has queued behind too many others.
+const GROUP_WITHIN: Duration = Duration::from_secs(10);
 
-const ASKER: &str = "monitor:";
+/// Between two looks at all monitors is a pause of this many times what one took.
+const PAUSE_PER_LOOK: u32 = 10;
+const LEAST_PAUSE: Duration = Duration::from_millis(50);
 
-/// A question that is refused for overload is asked again this often, for this long.
-const RETRY_EVERY: Duration = Duration::from_millis(500);
-const RETRY_FOR: Duration = Duration::from_secs(2);
+const REVISE_EVERY: Duration = Duration::from_secs(1);
 
-/// A check that has taken this long, while the leader is missing hosts, will probably need confirming.
-const CONFIRM_AFTER: Duration = Duration::from_secs(1);
+/// Late verdicts may come before their check has been saved, but by no more than this.
+const SAVED_WITHIN: Duration = Duration::from_secs(10);
 
 pub struct Schedule {
     ledger: Ledger,
     fleet: Arc<Fleet>,
-    standing: Arc<Standing>,
-    handover: Arc<Handover>,
-    pipeline: Arc<Pipeline>,
-    webhooks: Arc<Webhooks>,
-    progress: Mutex<Progress>,
+    role: Role,
+    checker: Arc<Checker>,
 }
 
-#[derive(Default)]
-struct Progress {
-    /// The monitors whose checks are under way.
-    running: HashSet<String>,
-    /// The latest spell of trouble, and when it was noticed.
-    trouble: Option<(u32, Timestamp)>,
-    recent: RecentChecks,
-}
-
-#[derive(Default)]
-struct Owner {
-    last_checked: Option<Revision>,
-    turns: usize,
-}
-
-impl Progress {
-    /// When this spell was first noticed. Only a check from before then is followed by extra ones,
-    /// so trouble that lasts adds no work.
-    fn notice(&mut self, spell: u32, now: Timestamp) -> Timestamp {
-        self.trouble.take_if(|(known, _)| *known != spell);
-        self.trouble.get_or_insert((spell, now)).1
-    }
-
-    /// The next group, if it has a watchful monitor that passed before `trouble`. Those count as due.
-    fn early_group(&self, all: Vec<Stored>, trouble: Timestamp, now: Timestamp) -> Vec<Stored> {
-        let is_idle = |it: &Stored| !self.running.contains(&it.definition.name);
-        let is_outdated = |it: &Stored| {
-            is_watchful(it) && it.state.last_check.as_ref().is_some_and(|it| it.at < trouble)
-        };
-        let group = group_of(all, |it| is_idle(it) && (is_outdated(it) || is_due(it, now)));
-        if group.iter().any(is_outdated) { group } else { Vec::new() }
-    }
-}
+/// Late verdicts that have yet to be taken, and when each came.
+type Unread = Vec<(Instant, Arc<LateVerdicts>)>;
 
 impl Schedule {
     pub fn new(
@@ -100,401 +57,133 @@ impl Schedule {
         webhooks: Arc<Webhooks>,
     ) -> Self {
         let (ledger, fleet) = (standing.ledger.clone(), standing.fleet.clone());
-        Self { ledger, fleet, standing, handover, pipeline, webhooks, progress: Mutex::default() }
+        let role = standing.overlay.role.clone();
+        Self {
+            ledger,
+            fleet,
+            role,
+            checker: Checker::new(standing, handover, pipeline, webhooks).into(),
+        }
     }
 
     pub async fn run(self: Arc<Self>, mut late: Receiver<Arc<LateVerdicts>>) {
         self.fleet.settled().await;
+        tokio::spawn(self.clone().keep_book());
         let mut definitions = self.ledger.watch(DEFINITIONS);
-        let mut rest = Rest::new(self.ledger.watch_leader());
+        let (mut groups, mut unread) = (JoinSet::new(), Unread::new());
+        let (mut most, mut ended) = (*GROUPS.end(), None);
         loop {
             definitions.mark_unchanged();
-            self.take_late_verdicts(&mut late).await;
-            let now = Timestamp::now();
-            let due = next_group(self.monitors().await, now);
-            if due.is_empty() {
-                let next_second = Duration::from_millis(1001 - now.subsec_millisecond() as u64);
-                tokio::time::timeout(next_second, definitions.changed()).await.ok();
-                continue;
+            while let Some(took) = ended.take().or_else(|| groups.try_join_next()) {
+                most = if took.is_ok_and(|it| it < GROUP_WITHIN) { most + 1 } else { most - 1 };
+                most = most.clamp(*GROUPS.start(), *GROUPS.end());
             }
-            let early = self.early_group().map(|group| self.check_all(group, Timestamp::now()));
-            rest.take_turn(self.check_all(due, now), early).await;
+            while !late.is_empty() {
+                unread.extend(late.try_recv().map(|it| (Instant::now(), it)));
+            }
+            // Read before the monitors are, so that a check that ends in between is not repeated.
+            let running = self.checker.progress().running.clone();
+            self.take_late_verdicts(&mut unread, &running).await;
+            let began = Instant::now();
+            self.checker.progress().recent.forget_old(began);
+            let mut due = if groups.len() < most { self.due(running).await } else { Vec::new() };
+            while !due.is_empty() && groups.len() < most {
+                groups.spawn(
+                    self.start(turns::take_group(&mut due))
+                        .join_all()
+                        .map(move |_| began.elapsed()),
+                );
+            }
+            let next_second = 1001 - Timestamp::now().subsec_millisecond() as u64;
+            let news = async {
+                sleep(LEAST_PAUSE.max(PAUSE_PER_LOOK * began.elapsed())).await;
+                tokio::select! {
+                    _ = definitions.changed() => {}
+                    Some(took) = groups.join_next() => ended = Some(took),
+                }
+            };
+            tokio::time::timeout(Duration::from_millis(next_second), news).await.ok();
         }
     }
 
-    /// None unless this querier leads, and has caught up.
-    async fn monitors(&self) -> Vec<Stored> {
-        match self.ledger.is_leader() && self.fleet.caught_up().await.is_ok() {
-            true => read_all(&self.ledger).unwrap_or_default(),
-            false => Vec::new(),
-        }
-    }
-
-    /// Resolves if hosts begin to go missing while a slow group, or its rest, holds up a watchful monitor.
-    async fn early_group(&self) -> Vec<Stored> {
-        tokio::time::sleep(CONFIRM_AFTER).await;
+    async fn keep_book(self: Arc<Self>) {
+        let (mut definitions, mut is_current) = (self.ledger.watch(DEFINITIONS), false);
         loop {
-            let is_new = |&at: &Timestamp| Timestamp::now() < at + REPLY_WITHIN;
-            if let Some(trouble) = self.trouble().await.filter(is_new) {
-                let all = self.monitors().await;
-                let group = self.progress().early_group(all, trouble, Timestamp::now());
-                if !group.is_empty() {
-                    return group;
-                }
-            }
-            tokio::time::sleep(PING_EVERY).await;
-        }
-    }
-
-    /// Returns whether any of the checks saw a change of health.
-    async fn check_all(self: &Arc<Self>, group: Vec<Stored>, at: Timestamp) -> bool {
-        let mut checks = JoinSet::new();
-        for monitor in group {
-            // The future is too large for a debug build's stack.
-            let name = monitor.definition.name.clone();
-            let check = Box::pin(self.clone().check(monitor, at));
-            self.progress().running.insert(name.clone());
-            checks.spawn(async { (name, check.await) });
-        }
-        let mut is_unconfirmed = false;
-        while let Some(ended) = checks.join_next().await {
-            let (name, outcome) = ended.expect("a check neither panics nor is cancelled");
-            self.progress().running.remove(&name);
-            match outcome {
-                Ok(has_changed) => is_unconfirmed |= has_changed,
-                Err(refusal) => {
-                    tracing::warn!(refusal.reason, "a monitor's check was not recorded")
-                }
+            sleep(REVISE_EVERY).await;
+            // While monitors are being set, pages would come out half full.
+            if definitions.borrow_and_update().has_changed() || !self.is_in_charge().await {
+                is_current = false;
+            } else if !is_current {
+                is_current = self.checker.book.clone().revise(&self.ledger).await.is_ok();
             }
         }
-        is_unconfirmed
     }
 
-    fn progress(&self) -> MutexGuard<'_, Progress> {
-        self.progress.lock().expect("nothing panics while holding this")
+    /// Whether this querier is the sweeper, and has caught up.
+    async fn is_in_charge(&self) -> bool {
+        self.role.is_mine() && self.fleet.caught_up().await.is_ok()
     }
 
-    /// Returns whether it saw a change of health, which the next check has to confirm.
-    ///
-    /// A watchful monitor may ask again before its first answer is in. Each later answer counts only
-    /// if a later sweep gave it, or one mishap would confirm itself.
-    async fn check(self: Arc<Self>, monitor: Stored, at: Timestamp) -> Result<bool, Refusal> {
-        if !is_watchful(&monitor) {
-            let definition = monitor.definition.clone();
-            return self.record(monitor, at, self.collect(&definition)).await;
+    async fn due(&self, running: HashSet<String>) -> Vec<Stored> {
+        if !self.is_in_charge().await {
+            return Vec::new();
         }
-        let (definition, revision) = (monitor.definition.clone(), monitor.revision);
-        let evidence = OnceLock::new();
-        let keep = |counted: &Counted| _ = evidence.set(counted.evidence.clone());
-        let asked = async { self.collect(&definition).await.inspect(keep) };
-        let ask = || async { (Timestamp::now(), self.collect(&definition).await) };
-        let goes_on = async |has_changed| {
-            evidence.get().is_some() && (has_changed || self.trouble().await > Some(at))
-        };
-        let first = self.record(monitor, at, asked);
-        let (mut is_unconfirmed, later) =
-            ask_beside(first, self.hosts_go_missing(), ask, goes_on).await?;
-
-        let Some(earlier) = evidence.into_inner() else { return Ok(is_unconfirmed) };
-        let mut last = (at, earlier);
-        for (at, counted) in later {
-            let Ok(counted) = counted else { return Ok(true) };
-            let (last_at, earlier) = std::mem::replace(&mut last, (at, counted.evidence.clone()));
-            let both = [earlier, counted.evidence.clone()];
-            let follows = counted.is_current() && run_blocking(|| are_in_turn(both)).await;
-            let is_next = |it: &Stored| {
-                let last_check = it.state.last_check.as_ref();
-                it.revision == revision && last_check.is_some_and(|it| it.at == last_at)
-            };
-            let monitor = read(&self.ledger, &definition.name)?.filter(|it| follows && is_next(it));
-            let Some(monitor) = monitor else { return Ok(true) };
-            is_unconfirmed = self.record(monitor, at, async { Ok(counted) }).await?;
-        }
-        Ok(is_unconfirmed)
-    }
-
-    async fn hosts_go_missing(&self) {
-        tokio::time::sleep(CONFIRM_AFTER).await;
-        while self.trouble().await.is_none() {
-            tokio::time::sleep(PING_EVERY).await;
-        }
-    }
-
-    /// While the leader is missing hosts: since when monitors have known of that.
-    async fn trouble(&self) -> Option<Timestamp> {
-        let spell = self.handover.troubled_spell().await?;
-        Some(self.progress().notice(spell, Timestamp::now()))
-    }
-
-    /// Saves a check with its events. Returns whether the monitor's health is in doubt.
-    async fn record(
-        &self,
-        mut monitor: Stored,
-        at: Timestamp,
-        counted: impl Future<Output = Result<Counted, Refusal>>,
-    ) -> Result<bool, Refusal> {
-        let (name, above) = (&monitor.definition.name, monitor.definition.above);
-        let (saved, registry) = (Memory::read(&self.ledger, name)?, self.fleet.registry());
-        let before =
-            upgrade::inherit(&self.ledger, registry, name, &mut monitor.state, saved.clone());
-        let before = before.await?;
-        let asked = async { self.compare(counted.await?, before.clone(), at, above).await };
-        let (mut draft, answered) = match asked.await {
-            Ok((counted, mut found)) => {
-                let hosts = std::mem::take(&mut found.hosts);
-                (Draft::answered(&monitor, found, &counted.answer), Some((counted, hosts)))
-            }
-            Err(it) => (Draft::new(&monitor, state::refused(at, it.reason), before), None),
-        };
-        let (has_told, state) = (monitor.has_told(&self.ledger, &draft.check)?, &mut draft.state);
-        if monitor.definition.webhook.is_some() && state.health != Health::Verified {
-            let call = monitor.health_call(&self.ledger)?;
-            state.owes_health |= matches!(call, None | Some(DeliveryState::Failed));
-        }
-        let events = state.update(draft.check.clone(), above, has_told);
-        (state.checks, state.has_new_waivers) = (state.checks + 1, false);
-        let (is_unconfirmed, place) =
-            (state.is_doubted_by(&draft.check), (monitor.revision, state.checks));
-        if let Some((counted, _)) = answered.as_ref().filter(|_| !events.is_empty()) {
-            draft.check.answer_id = self.save(&monitor, counted.clone()).await;
-        }
-        let (is_saved, was_clearing) =
-            (draft.check.answer_id.is_some(), draft.memory.cleared.is_some());
-
-        // After a conflict the monitor is due again, unless another leader has just checked it.
-        if draft.commit(&events, &saved, &self.ledger, &self.webhooks).await? != Changed::Conflict
-            && let Some((counted, hosts)) = answered
-        {
-            let at = Instant::now();
-            let check = Recorded { place, counted, is_saved, hosts, was_clearing, at };
-            self.progress().recent.note(name, check);
-        }
-        Ok(is_unconfirmed)
-    }
-
-    /// Call it only while no check is under way, since that would then conflict.
-    async fn take_late_verdicts(&self, inbox: &mut Receiver<Arc<LateVerdicts>>) {
-        while !inbox.is_empty() {
-            let news = inbox.try_recv().ok().and_then(|it| self.progress().recent.take(it));
-            if let Some(news) = news
-                && let Err(refusal) = Box::pin(self.amend(news)).await
-            {
-                tracing::warn!(refusal.reason, "a monitor's late verdicts were not recorded");
-            }
-        }
-        self.progress().recent.forget_old(Instant::now());
-    }
-
-    /// Saves a monitor's last check again, if late verdicts change what it knows of any host.
-    async fn amend(&self, news: News) -> Result<(), Refusal> {
-        let is_as_left = |it: &Stored| (it.revision, it.state.checks) == news.latest.place;
-        let monitor = read(&self.ledger, &news.monitor)?.filter(is_as_left);
-        let Some(monitor @ Stored { state: State { last_check: Some(last), .. }, .. }) = &monitor
-        else {
-            return Ok(());
-        };
-        let (saved, above) = (Memory::read(&self.ledger, &news.monitor)?, monitor.definition.above);
-        let mut memory = saved.clone();
-        let new = news.add_to(&mut memory);
-        if memory == saved {
-            return Ok(());
-        }
-        let (counted, mut found) =
-            self.compare(news.latest.counted.clone(), memory, last.at, above).await?;
-        found.new_hosts = names(&self.fleet.registry(), &new);
-        found.check.new_matches = new.len() as u64;
-        found.check.answer_id = last.answer_id.clone();
-        let mut draft = Draft::answered(monitor, found, &counted.answer);
-        draft.about.hosts.splice(..0, draft.about.new_hosts.clone());
-        let has_told = monitor.has_told(&self.ledger, &draft.check)?;
-        let events = draft.state.amend(draft.check.clone(), above, has_told);
-        if !events.is_empty() {
-            // This is the answer whose late record names the hosts.
-            draft.check.answer_id = match news.of.is_saved {
-                true => Some(news.of.counted.answer.id.to_string()),
-                false => self.save(monitor, news.of.counted.clone()).await,
-            };
-        }
-        draft.commit(&events, &saved, &self.ledger, &self.webhooks).await.map(drop)
-    }
-
-    async fn compare(
-        &self,
-        counted: Counted,
-        before: Memory,
-        at: Timestamp,
-        above: u32,
-    ) -> Result<(Counted, Findings), Refusal> {
-        if !counted.is_current() {
-            return Err(Refusal::unavailable("the querier that asked was out of touch"));
-        }
-        let turned_away = self.standing.outsiders.known().await?.turned_away();
-        let (fleet, doubted) = (self.fleet.clone(), self.standing.clones.doubted());
+        let (ledger, book) = (self.ledger.clone(), self.checker.book.clone());
         run_blocking(move || {
-            let verdicts = Verdicts::read(&counted.evidence, fleet.registry())?;
-            let (answer, doubted) = (&counted.answer, doubted.into_iter().collect());
-            let sighting = Sighting { at, above, answer, verdicts, turned_away, doubted };
-            let found = before.take_in(sighting, &fleet);
-            Ok((counted, found))
+            let (mut all, now) = (read_all(&ledger).unwrap_or_default(), Timestamp::now());
+            turns::spread(&mut all);
+            let is_wanted = |it: &Stored| it.is_due(now) && !running.contains(&it.definition.name);
+            let mut due = turns::in_turn(all, now, is_wanted);
+            due.iter_mut()
+                .for_each(|it| it.line = book.line(&it.definition.expression, Instant::now()));
+            due
         })
         .await
     }
 
-    /// Monitors go ahead of analysts, who could otherwise crowd them out. That takes little from the
-    /// analysts, since a group fits one sweep, and [`Self::run`] rests between groups.
-    async fn collect(&self, definition: &Definition) -> Result<Counted, Refusal> {
-        let (name, began) = (format!("{ASKER}{}", definition.owner()), Instant::now());
-        loop {
-            let asker = Asker { held: 0, name: name.clone(), goes_first: true, watched: None };
-            let request = request(ASKER.into(), definition);
-            match self.pipeline.collect_as(asker, &request).await {
-                Err(refusal) if refusal.is_overload() && began.elapsed() < RETRY_FOR => {
-                    tokio::time::sleep(RETRY_EVERY).await;
+    fn start(&self, group: Vec<Stored>) -> JoinSet<()> {
+        let check = |monitor: Stored| {
+            let (checker, name) = (self.checker.clone(), monitor.definition.name.clone());
+            checker.progress().running.insert(name.clone());
+            async move {
+                // The future is too large for a debug build's stack.
+                if let Err(refusal) = Box::pin(checker.check(monitor)).await {
+                    tracing::warn!(refusal.reason, "a monitor's check was not recorded");
                 }
-                counted => return counted,
+                checker.progress().running.remove(&name);
             }
+        };
+        group.into_iter().map(check).collect()
+    }
+
+    /// Leaves those of the monitors that are `running`.
+    async fn take_late_verdicts(&self, unread: &mut Unread, running: &HashSet<String>) {
+        let mut news = Vec::new();
+        unread.retain(|(came, late)| {
+            let recent = &mut self.checker.progress().recent;
+            match recent.monitor_of(late.answer) {
+                None => came.elapsed() < SAVED_WITHIN,
+                Some(monitor) if running.contains(monitor) => true,
+                Some(_) => {
+                    news.extend(recent.take(late.clone()));
+                    false
+                }
+            }
+        });
+        news.sort_by(|a, b| a.monitor.cmp(&b.monitor));
+        let mut amendments = Vec::new();
+        for own in news.chunk_by(|a, b| a.monitor == b.monitor) {
+            amendments.push(async move {
+                for news in own {
+                    if let Err(refusal) = self.checker.amend(news).await {
+                        tracing::warn!(
+                            refusal.reason,
+                            "a monitor's late verdicts were not recorded"
+                        );
+                    }
+                }
+            });
         }
-    }
-
-    /// Returns the answer's ID if it was saved. An alarm goes out even if it was not.
-    async fn save(&self, monitor: &Stored, counted: Counted) -> Option<String> {
-        let asker = format!("{ASKER}{}", monitor.definition.name);
-        let request = request(asker, &monitor.definition);
-        let json = self.pipeline.save(&request, counted).await.ok()?;
-        let answer: Answer = serde_json::from_slice(&json).ok()?;
-        answer.saved.then(|| answer.id.to_string())
-    }
-}
-
-fn is_due(Stored { definition, state, revision, .. }: &Stored, now: Timestamp) -> bool {
-    state.checked_revision != *revision
-        || state.has_new_waivers
-        || state.is_due(definition.every_s, definition.above, now)
-}
-
-/// Whether a monitor is healthy, and so frequent that one slow answer can outlast its period.
-fn is_watchful(Stored { definition, state, .. }: &Stored) -> bool {
-    state.health == Health::Verified
-        && state.last_check.as_ref().is_some_and(|it| it.health() == Health::Verified)
-        && Duration::from_secs(definition.every_s.into()) < REPLY_WITHIN
-}
-
-fn next_group(monitors: Vec<Stored>, now: Timestamp) -> Vec<Stored> {
-    group_of(monitors, |it| is_due(it, now))
-}
-
-/// Owners take turns, so that one's many monitors cannot hold up another's few. Ledger revisions
-/// order the last checks without depending on any clock.
-fn group_of(mut monitors: Vec<Stored>, is_wanted: impl Fn(&Stored) -> bool) -> Vec<Stored> {
-    let mut owners: HashMap<String, Owner> = HashMap::new();
-    for monitor in &monitors {
-        let owner = owners.entry(monitor.definition.owner().into()).or_default();
-        owner.last_checked = owner.last_checked.max(monitor.state_revision);
-    }
-    monitors.retain(is_wanted);
-    monitors.sort_by_key(|monitor| monitor.state_revision.unwrap_or(monitor.revision));
-    let with_turn = |monitor: Stored| {
-        let owner = owners.get_mut(monitor.definition.owner()).expect("every owner was listed");
-        owner.turns += 1;
-        ((owner.turns, owner.last_checked), monitor)
-    };
-    let mut queue: Vec<_> = monitors.into_iter().map(with_turn).collect();
-    queue.sort_by_key(|&(turn, _)| turn);
-    let mut monitors: Vec<_> = queue.into_iter().map(|(_, monitor)| monitor).collect();
-    let sizes = monitors.iter().scan(0, |bytes, monitor| {
-        *bytes += monitor.definition.expression.len();
-        Some(*bytes)
-    });
-    let fitting = sizes.take_while(|&bytes| bytes <= MAX_BYTES_TOGETHER).count();
-    monitors.truncate(fitting.clamp(1, MAX_TOGETHER));
-    monitors
-}
-
-/// Whether two answers' evidence is from sweeps that one querier began in this order.
-fn are_in_turn(evidence: [Bytes; 2]) -> bool {
-    let sweep = |json: Bytes| -> Option<Serial> {
-        let query = Evidence::from_json(&json).ok()?.statement.query;
-        Some(postcard::from_bytes::<Query>(&query).ok()?.serial)
-    };
-    let [Some(first), Some(second)] = evidence.map(sweep) else { return false };
-    (first.querier, first.boot) == (second.querier, second.boot) && first.number < second.number
-}
-
-fn request(asker: String, monitor: &Definition) -> pipeline::Request {
-    let options = AskOptions { since_s: monitor.since_s, ..AskOptions::default() };
-    let received = Instant::now();
-    pipeline::Request {
-        watched: None,
-        prompt: Prompt::new(&monitor.expression, options),
-        asker,
-        idempotency_key: None,
-        only_if_saved: false,
-        received,
-        deadline: received + REPLY_WITHIN,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use serde_json::json;
-
-    use super::*;
-    use tallyproof_api::token::{Role, Token};
-    use tallyproof_sketch::Status;
-
-    fn due(owner: &str, expression: &str, checked: Revision) -> Stored {
-        let new = serde_json::from_value(json!({ "where": expression })).unwrap();
-        let definition = Definition::new("m", &new, &Token::new(owner.into(), Role::Analyst), None);
-        Stored { definition, revision: 1, state: Default::default(), state_revision: Some(checked) }
-    }
-
-    /// Ann's monitor, which has just had an answer with this status, and is not yet due.
-    fn checked(name: &str, every_s: u32, status: Status) -> Stored {
-        let mut monitor = due("ann", "true", 5);
-        (monitor.definition.name, monitor.definition.every_s) = (name.into(), every_s);
-        let answer = Answer { status, ..Answer::default() };
-        monitor.state.last_check = Some(state::answered(Timestamp::UNIX_EPOCH, &answer, 0));
-        monitor.state.checked_revision = monitor.revision;
-        monitor
-    }
-
-    /// Who is checked early if this spell is seen a second later.
-    fn early_names(progress: &mut Progress, all: &[Stored], spell: u32) -> Vec<String> {
-        let now = Timestamp::UNIX_EPOCH + Duration::from_secs(1);
-        let trouble = progress.notice(spell, now);
-        let group = progress.early_group(all.to_vec(), trouble, now);
-        group.into_iter().map(|it| it.definition.name).collect()
-    }
-
-    #[test]
-    fn a_healthy_frequent_monitor_is_checked_early_once_in_a_spell_and_never_beside_itself() {
-        let all = [
-            checked("passed", 2, Status::Verified),
-            checked("running", 2, Status::Verified),
-            checked("rare", 60, Status::Verified),
-            checked("patchy", 2, Status::Suspect),
-        ];
-        let mut progress = Progress { running: ["running".into()].into(), ..Progress::default() };
-        progress.notice(7, Timestamp::UNIX_EPOCH);
-        assert!(early_names(&mut progress, &all, 7).is_empty(), "it has passed since");
-        assert_eq!(early_names(&mut progress, &all, 8), ["passed"]);
-    }
-
-    /// Otherwise an owner's early checks would use up the turns of their other monitors.
-    #[test]
-    fn an_early_group_passes_over_no_monitor_whose_turn_it_is() {
-        let mut all = vec![checked("passed", 2, Status::Verified), due("ann", "true", 1)];
-        assert_eq!(early_names(&mut Progress::default(), &all, 1), ["m", "passed"]);
-        all.push(due("bob", &"x".repeat(MAX_BYTES_TOGETHER), 2));
-        assert!(early_names(&mut Progress::default(), &all, 1).is_empty());
-    }
-
-    #[test]
-    fn one_owners_backlog_does_not_hold_up_anothers_monitor() {
-        for expression in ["true".into(), "x".repeat(MAX_BYTES_TOGETHER)] {
-            let backlog = (10..29).chain([31]).map(|checked| due("ann", &expression, checked));
-            let all = backlog.chain([due("bob", "true", 30)]).collect();
-            assert_eq!(next_group(all, Timestamp::UNIX_EPOCH)[0].definition.owner(), "bob");
-        }
+        join_all(amendments).await;
     }
 }

@@ -11,6 +11,8 @@ use tallyproof_api::monitor::{AlarmState, Check, EventType, Health};
 use tallyproof_ledger::Revision;
 use tallyproof_sketch::{ALL_SWITCHED_OFF, Answer, Status};
 
+use super::silence::Silence;
+
 /// Every state change except firing needs two checks in a row. The second check comes within this
 /// long.
 const CONFIRM_WITHIN_S: u32 = 30;
@@ -50,6 +52,10 @@ pub struct State {
     pub checked_revision: Revision,
     /// How many checks there have been, which is also the next check's number.
     pub checks: u64,
+    /// The number of the first check in the newest row of them.
+    pub run_began: u64,
+    /// How far into each period it falls due.
+    pub phase_s: u32,
     pub events: u64,
     /// The number of the last `firing` or `spread` event.
     pub last_alarm: u64,
@@ -61,6 +67,9 @@ pub struct State {
     pub last_trouble: Option<u64>,
     /// Whether a person has excused hosts since the last check.
     pub has_new_waivers: bool,
+    /// Whether late verdicts have come since then that may cause an event.
+    pub has_late_news: bool,
+    pub silence: Silence,
 }
 
 impl State {
@@ -72,11 +81,20 @@ impl State {
         }
     }
 
-    /// Periods are counted from the epoch, so that monitors fall due together and share sweeps. A
-    /// last check stamped in a later period, by a querier whose clock was ahead, does not delay the
-    /// next.
+    /// Periods are counted from the epoch, so that monitors with the same phase fall due together and
+    /// share sweeps. A last check stamped in a later period, by a querier whose clock was ahead, does
+    /// not delay the next.
     pub fn is_due(&self, every_s: u32, above: u32, now: Timestamp) -> bool {
         let Some(last) = &self.last_check else { return true };
+        let period_s = self.period_s(every_s, above);
+        let period =
+            |time: Timestamp| (time.as_second() - i64::from(self.phase_s)) / i64::from(period_s);
+        period(now) != period(last.at)
+    }
+
+    /// How often it is checked at present.
+    pub fn period_s(&self, every_s: u32, above: u32) -> u32 {
+        let Some(last) = &self.last_check else { return every_s };
         let may_move_on = match self.clearing_since {
             Some(_) => is_clear(last, above),
             None => self.firing_since.is_some() && has_fallen(last, above),
@@ -85,13 +103,11 @@ impl State {
             || last.awaits_list
             || self.is_doubted_by(last)
             || last.status == Status::Refused;
-        let period_s = match self.clearing_since {
+        match self.clearing_since {
             _ if is_owed => every_s.min(CONFIRM_WITHIN_S),
             Some(_) => every_s.min(CLEARING_EVERY_S),
             None => every_s,
-        };
-        let period = |time: Timestamp| time.as_second() / i64::from(period_s);
-        period(now) != period(last.at)
+        }
     }
 
     /// Whether another check like this one would change the monitor's health.
@@ -137,19 +153,25 @@ impl State {
         events
     }
 
+    /// Takes in late verdicts, which leave `known` matches. They are no check, so they cause no event,
+    /// and confirm none. They only bring the next check forward.
+    pub fn take_late(&mut self, known: u64, untold: u64, above: u32) {
+        let is_above = known > above.into();
+        self.has_late_news |= match self.firing_since {
+            Some(_) => !is_above || untold > 0,
+            None => is_above,
+        };
+    }
+
     fn limit_wait_for_list(&self, check: &mut Check) {
         let is_recent = |since| check.at.duration_since(since) < LIST_ARRIVES_WITHIN;
         check.awaits_list &= self.lacking_since.is_some_and(is_recent);
     }
 
-    /// Takes the last check again, with what late verdicts add. That can raise an alarm, but it is
-    /// not a second check, and so confirms nothing.
-    pub fn amend(&mut self, mut check: Check, above: u32, has_told: bool) -> Vec<EventType> {
-        self.limit_wait_for_list(&mut check);
-        self.last_check = None;
-        let events = self.update_alarm(&check, above, has_told);
-        self.last_check = Some(check);
-        events
+    /// Whether a check like the last, with no new match, would cause an event.
+    pub fn expects_an_event(&self, now: Timestamp, above: u32, has_told: bool) -> bool {
+        let Some(last) = self.last_check.clone() else { return self.firing_since.is_some() };
+        !self.clone().update(Check { at: now, new_matches: 0, ..last }, above, has_told).is_empty()
     }
 
     fn update_alarm(&mut self, check: &Check, above: u32, has_told: bool) -> Vec<EventType> {
@@ -408,13 +430,37 @@ mod tests {
     }
 
     #[test]
-    fn late_verdicts_can_fire_a_monitor_and_do_not_confirm_its_recovery() {
+    fn every_event_that_no_new_match_causes_is_expected_before_its_check() {
+        let suspect = || check(Status::Suspect, 0, 0);
+        let checks =
+            [3, 3, 0, 0].map(verified).into_iter().chain([suspect(), suspect(), suspect()]);
+        let (mut state, mut all) = (State::default(), Vec::new());
+        state.update(verified(3), 0, true);
+        for check in checks.chain([0, 0, 0].map(verified)) {
+            let is_expected = state.expects_an_event(check.at, 0, true);
+            let events = state.update(check, 0, true);
+            assert_eq!(is_expected, !events.is_empty());
+            all.extend(events);
+        }
+        assert_eq!(all, [Recovered, Suspect, Resumed]);
+    }
+
+    #[test]
+    fn late_verdicts_hasten_a_check_and_do_not_confirm_a_recovery() {
         let mut state = State::default();
-        assert_eq!(state.update(verified(0), 0, true), []);
-        assert_eq!(state.amend(check(Status::Verified, 0, 1), 0, true), [Firing]);
-        assert_eq!(state.update(verified(0), 0, true), []);
-        assert_eq!(state.amend(verified(0), 0, true), []);
-        assert_eq!(state.update(verified(0), 0, true), [Recovered]);
+        state.update(verified(0), 0, true);
+        state.take_late(0, 0, 0);
+        assert!(!state.has_late_news);
+        state.take_late(1, 1, 0);
+        assert!(std::mem::take(&mut state.has_late_news));
+        assert_eq!(state.update(check(Status::Verified, 0, 1), 0, true), [Firing]);
+        for expected in [vec![], vec![Recovered]] {
+            state.take_late(0, 0, 0);
+            assert!(
+                std::mem::take(&mut state.has_late_news) && state.alarm() == AlarmState::Firing
+            );
+            assert_eq!(state.update(verified(0), 0, true), expected);
+        }
     }
 
     #[test]

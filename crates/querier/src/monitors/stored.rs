@@ -1,5 +1,7 @@
 //! A monitor's rows in the ledger.
 
+use std::collections::{BTreeSet, HashMap};
+
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use tallyproof_api::explain;
@@ -8,6 +10,8 @@ use tallyproof_api::monitor::{
 };
 use tallyproof_api::token::{Role, Token};
 use tallyproof_ledger::{Change, Ledger, Revision, Row, Scan};
+use tallyproof_protocol::{Prompt, wire::Line};
+use tallyproof_sketch::AskOptions;
 
 use super::destination::{self, Webhook};
 use super::state::State;
@@ -25,6 +29,7 @@ pub const MATCHES: &str = "monitor-matches";
 pub const EXCUSED: &str = "monitor-excused";
 pub const CLEARED: &str = "monitor-cleared";
 pub const WAIVED: &str = "monitor-waived";
+pub const UNTOLD: &str = "monitor-untold";
 /// Checks and events are keyed by [`numbered`].
 pub const CHECKS: &str = "monitor-checks";
 pub const EVENTS: &str = "monitor-events";
@@ -69,6 +74,10 @@ pub struct Stored {
     pub revision: Revision,
     pub state: State,
     pub state_revision: Option<Revision>,
+    /// The phase to save with its next check.
+    pub next_phase_s: u32,
+    /// What that check sends in place of its question.
+    pub line: Option<Line>,
 }
 
 /// Syncs with the leader before reporting that the monitor does not exist.
@@ -81,11 +90,26 @@ pub async fn find(ledger: &Ledger, name: &str) -> Result<Stored, Refusal> {
 }
 
 pub fn read(ledger: &Ledger, name: &str) -> Result<Option<Stored>, Refusal> {
-    ledger.get(DEFINITIONS, name)?.map(|row| Stored::new(ledger, &row)).transpose()
+    let definition = ledger.get(DEFINITIONS, name)?;
+    definition.map(|row| Stored::new(&row, ledger.get(STATES, name)?.as_ref())).transpose()
 }
 
 pub fn read_all(ledger: &Ledger) -> Result<Vec<Stored>, Refusal> {
-    ledger.scan(DEFINITIONS, Scan::default())?.iter().map(|row| Stored::new(ledger, row)).collect()
+    let definitions = ledger.scan(DEFINITIONS, Scan::default())?;
+    let states = ledger.scan(STATES, Scan::default())?;
+    let states = HashMap::<_, _>::from_iter(states.iter().map(|row| (&row.key, row)));
+    definitions.iter().map(|row| Stored::new(row, states.get(&row.key).copied())).collect()
+}
+
+/// The monitors whose webhooks have yet to accept some event. It reads one row for each.
+pub fn with_pending_calls(ledger: &Ledger) -> Result<BTreeSet<String>, Refusal> {
+    let (mut names, mut after) = (BTreeSet::new(), None);
+    while let Some(row) = ledger.scan(OUTBOX, Scan { after, limit: 1, ..Scan::default() })?.pop() {
+        let name = row.key.split('/').next().unwrap_or_default();
+        after = Some(format!("{name}/~"));
+        names.insert(name.into());
+    }
+    Ok(names)
 }
 
 /// Keys that sort by monitor, and then by number. No name holds a slash.
@@ -149,6 +173,19 @@ impl Definition {
         }
     }
 
+    /// Whether these settings would change nothing but who set it last, and when.
+    pub fn is_set_to(&self, new: &NewMonitor, by: &Token) -> bool {
+        let Self { expression, since_s, every_s, above, webhook, given_to, .. } =
+            Self::new(&self.name, new, by, Some(self));
+        (since_s, every_s, above) == (self.since_s, self.every_s, self.above)
+            && (&expression, &webhook) == (&self.expression, &self.webhook)
+            && given_to.map_or(self.given_to.is_none(), |it| it == self.owner())
+    }
+
+    pub fn prompt(&self) -> Prompt {
+        Prompt::new(&self.expression, AskOptions { since_s: self.since_s, ..AskOptions::default() })
+    }
+
     pub fn url(&self) -> Option<&str> {
         self.webhook.as_ref().map(|it| &*it.url)
     }
@@ -159,13 +196,14 @@ impl Definition {
 }
 
 impl Stored {
-    pub fn new(ledger: &Ledger, definition: &Row) -> Result<Self, Refusal> {
-        let state = ledger.get(STATES, &definition.key)?;
+    fn new(definition: &Row, state: Option<&Row>) -> Result<Self, Refusal> {
         Ok(Self {
             definition: tables::decode(definition)?,
             revision: definition.revision,
-            state: state.as_ref().map(tables::decode).transpose()?.unwrap_or_default(),
+            state: state.map(tables::decode).transpose()?.unwrap_or_default(),
             state_revision: state.map(|row| row.revision),
+            next_phase_s: 0,
+            line: None,
         })
     }
 
@@ -207,7 +245,19 @@ impl Stored {
         }))
     }
 
-    /// Whether a check is so late that the schedule's own queue and rests do not explain it.
+    pub fn prompt(&self) -> Prompt {
+        Prompt { line: self.line, ..self.definition.prompt() }
+    }
+
+    pub fn is_due(&self, now: Timestamp) -> bool {
+        let Self { definition, state, revision, .. } = self;
+        state.checked_revision != *revision
+            || state.has_new_waivers
+            || state.has_late_news
+            || state.is_due(definition.every_s, definition.above, now)
+    }
+
+    /// Whether a check is so late that the schedule's own queue does not explain it.
     pub fn is_overdue(&self, now: Timestamp) -> bool {
         let Self { definition: Definition { every_s, above, set_at, .. }, state, .. } = self;
         let grace = LEAST_GRACE + SignedDuration::from_secs((*every_s).into()).min(MORE_GRACE);

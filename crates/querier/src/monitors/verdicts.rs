@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use tallyproof_registry::{AgentEntry, AgentId, Registry};
-use tallyproof_sketch::{Evidence, Statement, Verdict};
+use tallyproof_sketch::{Statement, Verdict};
 
+use crate::asking::sweeper::Counted;
 use crate::refusal::Refusal;
 
 /// The most hosts that a monitor names in one list.
@@ -16,9 +17,9 @@ pub struct Verdicts {
 }
 
 impl Verdicts {
-    pub fn read(evidence: &[u8], registry: Arc<Registry>) -> Result<Self, Refusal> {
-        let unreadable = |_| Refusal::unavailable("cannot read the evidence: upgrade this querier");
-        let statement = Evidence::from_json(evidence).map_err(unreadable)?.statement;
+    pub fn read(counted: &Counted, registry: Arc<Registry>) -> Result<Self, Refusal> {
+        let unreadable = || Refusal::unavailable("cannot read the evidence: upgrade this querier");
+        let statement = counted.statement().ok_or_else(unreadable)?;
         if statement.registry_version > registry.version {
             return Err(Refusal::unavailable("this querier's registry is older than the answer's"));
         }
@@ -27,7 +28,7 @@ impl Verdicts {
 
     /// `None` if the host was not heard. One that had left the registry counts as a no.
     pub fn of(&self, agent: AgentId) -> Option<Verdict> {
-        // A new leader may still sweep with a registry from before the host was enrolled.
+        // A new sweeper may still sweep with a registry from before the host was enrolled.
         self.entry(agent).filter(|it| it.since <= self.statement.registry_version)?;
         self.statement.hosts.verdict(agent)
     }
@@ -38,17 +39,13 @@ impl Verdicts {
         until.is_some_and(|it| it <= self.statement.registry_version)
     }
 
+    /// The names of the first [`MAX_NAMED`].
     pub fn names(&self, agents: &[AgentId]) -> Vec<String> {
-        names(&self.registry, agents)
+        let names = agents.iter().filter_map(|&it| Some(self.entry(it)?.host.clone()));
+        names.take(MAX_NAMED).collect()
     }
 
     fn entry(&self, agent: AgentId) -> Option<&AgentEntry> {
         self.registry.agents.get(agent.index())
     }
-}
-
-/// The names of the first [`MAX_NAMED`].
-pub fn names(registry: &Registry, agents: &[AgentId]) -> Vec<String> {
-    let names = agents.iter().filter_map(|it| Some(registry.agents.get(it.index())?.host.clone()));
-    names.take(MAX_NAMED).collect()
 }

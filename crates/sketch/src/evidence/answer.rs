@@ -2,17 +2,24 @@
 
 use tallyproof_registry::{AgentId, Registry};
 
-use super::{MAX_LISTED_HOSTS, Statement, Version, sorted};
+use super::{Evidence, MAX_LISTED_HOSTS, Statement, Version, sorted};
 use crate::{
     ALL_SWITCHED_OFF, AgentSet, Answer, Coverage, NamedRelay, REGISTRY_INCOMPLETE, Rank, Sample,
     Status, Tally, Verdict,
-    groups::{Breakdown, Draw},
 };
 
 const NO_GROUP_VALUE: &str =
     "What the matches are grouped by failed on all of them. Check its facts' names and types.";
 
 impl Statement {
+    /// Like [`Self::conclude`], for a monitor's check that requested no witnesses. It proves nothing
+    /// to others, so the evidence is not signed, and the answer has no `evidence_version`.
+    pub fn conclude_unsigned(self, registry: &Registry, members: &[AgentId]) -> (Answer, Evidence) {
+        let answer = Answer { evidence_version: None, ..self.answer(registry, members) };
+        let (count, status) = (answer.count, answer.status);
+        (answer, Evidence { statement: self, count, status, signature: Default::default() })
+    }
+
     pub(super) fn answer(&self, registry: &Registry, members: &[AgentId]) -> Answer {
         let Coverage { fleet, scope, matched, failed, failed_in_scope, not_asked, .. } =
             self.coverage;
@@ -55,6 +62,11 @@ impl Statement {
             certain: Some(status == Status::Verified && tally.interval[0] == tally.interval[1]),
             exact: is_settled && sample.witnessed == matched,
             groups_exact: breakdown.as_ref().map(|it| is_settled && it.exact),
+            unnamed_groups: breakdown
+                .as_ref()
+                .and_then(|it| it.unnamed)
+                .filter(|_| self.version >= Version::V4),
+            groups_summary: breakdown.as_ref().and_then(|it| it.summary.clone()),
             other_groups: breakdown.as_ref().and_then(|it| it.others),
             unheard_groups: breakdown.as_ref().map(|it| it.unheard.clone()).unwrap_or_default(),
             groups: breakdown.map(|it| it.groups),
@@ -97,7 +109,7 @@ impl Statement {
         }
         answer.allow_for_unregistered(unregistered.into());
         if registry_incomplete {
-            answer.allow_for_every_host();
+            answer.allow_for_any_number();
         }
         answer
     }
@@ -108,7 +120,8 @@ impl Statement {
             (Status::Suspect, Some(self.reason(alarm, effect)))
         } else if !self.complete {
             let cause = "time ran out before the fleet had answered";
-            (Status::Incomplete, Some(format!("{cause}, so {effect}; ask again")))
+            let step = self.obstacle.map_or("ask again", |it| it.advice());
+            (Status::Incomplete, Some(format!("{cause}, so {effect}; {step}")))
         } else if let Some(failure) = tally.failure {
             (Status::Incomplete, Some(failure.to_string()))
         } else if self.coverage.registry_incomplete {
@@ -124,6 +137,9 @@ impl Statement {
     /// cutoff to the whole fleet. That sample's size is known, and need not be estimated from the
     /// cutoff, which takes all the noise out of a verdict that nearly every host gives.
     fn estimates(&self, members: &[AgentId]) -> [u64; 2] {
+        if self.witnesses.is_empty() {
+            return [0; 2];
+        }
         let (cutoffs, mut covered) = ([self.cutoff, self.complement_cutoff], [0_u32; 2]);
         for rank in members.iter().map(|&agent| Rank::of(&self.rank_key, agent)) {
             covered = [0, 1].map(|at| covered[at] + u32::from(cutoffs[at].covers(rank)));
@@ -136,21 +152,6 @@ impl Statement {
             [self.matches().count(), self.witnesses.iter().filter(|it| is_no(it.verdict)).count()];
         let scale = covered.map(|hosts| members.len() as f64 / f64::from(hosts.max(1)));
         [0, 1].map(|at| (signed[at] as f64 * scale[at]).round() as u64)
-    }
-
-    fn breakdown(&self, registry: &Registry, sample: &Sample, tally: &Tally) -> Option<Breakdown> {
-        let (hosts, group_by) = (&self.hosts, self.group_by.as_deref()?.trim());
-        let unknown = hosts.unknown().filter(|&agent| !self.ruled_out.contains(agent));
-        let most_missing = tally.interval[1] - tally.count;
-        Breakdown::of_label(group_by, registry, hosts.matched.iter(), unknown, most_missing)
-            .or_else(|| {
-                let values = self.matches().filter_map(|witness| witness.value);
-                let unsigned = sample.withheld + sample.not_awaited;
-                let draw = Draw::new(sample.coverage.matched, sample.witnessed, unsigned);
-                Some(Breakdown::of_witnesses(values, draw, tally.count, |it| {
-                    sample.most_missed(it)
-                }))
-            })
     }
 
     pub fn sample(&self) -> Sample {

@@ -7,8 +7,8 @@ use sha2::{Digest as _, Sha256};
 use tallyproof_registry::{AgentEntry, AgentId, Registry, Signature};
 
 use crate::{
-    Answer, Cutoff, Digest, GroupValue, OpenedWitness, Opening, Proof, Query, QueryId, Rank,
-    RankKey, Status, Witness, Wording, query::digest_of,
+    Answer, Cutoff, Digest, OpenedWitness, Opening, Proof, Query, QueryId, Rank, RankKey, Status,
+    Witness, Wording, query::digest_of,
 };
 
 #[derive(Debug, PartialEq, thiserror::Error)]
@@ -35,6 +35,10 @@ pub enum Rejection {
     Contradicted(String),
     #[error("{0} was heard and ranks under the cutoff, but is left out of the sample")]
     LeftOut(String),
+    #[error("the saved groups are damaged, or do not fit the question and its matches")]
+    WrongGroups,
+    #[error("the saved groups do not give {0} the value that it signed")]
+    WrongGroup(String),
     #[error("a cutoff is so low that the sample has too few hosts")]
     CutoffTooLow,
     #[error("the lists of the census do not agree with its witnesses")]
@@ -123,11 +127,16 @@ impl<'a> Checker<'a> {
     }
 
     pub fn witness(&mut self, testimony: &OpenedWitness) -> Result<(), Rejection> {
-        let &OpenedWitness { ref host, agent, verdict, salt, value, signature } = testimony;
+        let &OpenedWitness { ref host, agent, verdict, salt, value, fingerprint, signature } =
+            testimony;
         let key = self.named_once(agent, host)?.key;
-        let is_sealed = value.is_some() == self.wording.group_by.is_some();
-        let value = value.unwrap_or(GroupValue::EMPTY);
-        let seal = Opening { salt, verdict, value }.seal(self.wording);
+        let is_sealed =
+            value.iter().len() + fingerprint.iter().len() == self.wording.group_by.iter().len();
+        let opening = Opening { salt, verdict, fingerprint: fingerprint.unwrap_or_default() };
+        let seal = match value {
+            Some(value) => opening.seal_with_value(self.wording, value),
+            None => opening.seal(self.wording),
+        };
         let checked = Witness { agent, seal, signature }.check(&self.digest, &key);
         checked
             .filter(|_| is_sealed)

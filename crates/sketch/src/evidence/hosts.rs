@@ -7,7 +7,7 @@ use tallyproof_registry::{AgentId, Registry};
 use utoipa::ToSchema;
 
 use super::{AnyEvidence, Rejection, Statement};
-use crate::Cutoff;
+use crate::{Cutoff, GroupedHosts};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -109,6 +109,12 @@ impl HostLists {
             AnyEvidence::Old(it) => (it.hosts(registry, HostState::Matched)?)
                 .is_some_and(|list| list.agents.iter().any(|id| agents.contains(id))),
         })
+    }
+
+    /// See [`Statement::grouped`].
+    pub fn grouped(&self, registry: &Registry) -> Result<Option<GroupedHosts>, Rejection> {
+        let AnyEvidence::Present(evidence) = &self.0 else { return Ok(None) };
+        evidence.statement.grouped(registry)
     }
 
     /// `None` if the evidence is of an earlier version, which kept no list for `state`.

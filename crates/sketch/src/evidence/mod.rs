@@ -2,8 +2,11 @@
 
 mod answer;
 mod checks;
+mod extract;
+mod groups;
 mod host_sets;
 mod hosts;
+mod obstacle;
 mod old;
 mod proof_sketch;
 mod reason;
@@ -18,11 +21,12 @@ pub use self::{
     checks::Rejection,
     host_sets::HostSets,
     hosts::{AgentList, HostList, HostLists, HostState},
+    obstacle::Obstacle,
     version::Version,
 };
 use crate::{
-    AgentSet, Answer, Coverage, Cutoff, GroupValue, ListVersion, NamedRelay, Offence, Proof,
-    QueryId, Rank, RankKey, Status, Tolerance, Verdict, Wording,
+    AgentSet, Answer, Coverage, Cutoff, Fingerprint, GroupValue, ListVersion, NamedRelay, Offence,
+    Proof, QueryId, Rank, RankKey, SavedGroups, Status, Tolerance, Verdict, Wording,
 };
 pub(crate) use checks::signed_as;
 
@@ -70,6 +74,9 @@ pub struct Statement {
     /// False if time ran out first.
     pub complete: bool,
     pub hosts: HostSets,
+    /// Which group each match is in, unless the registry shows that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub groups: Option<SavedGroups>,
     pub coverage: Coverage,
     pub rank_key: RankKey,
     /// The highest rank in the sketch of the matches.
@@ -102,6 +109,9 @@ pub struct Statement {
     /// Relays that sent false witnesses, and have no entry in `proofs`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub suspected_forgers: Vec<String>,
+    /// What kept the missing hosts from being heard, if that was not in their stores.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub obstacle: Option<Obstacle>,
 }
 
 /// A witness with its seal opened.
@@ -112,6 +122,9 @@ pub struct OpenedWitness {
     pub verdict: Verdict,
     pub salt: Bytes<16>,
     /// Only if the question has groups.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fingerprint: Option<Fingerprint>,
+    /// In its place before version 4.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub value: Option<GroupValue>,
     pub signature: Signature,
@@ -198,6 +211,7 @@ impl Statement {
         self.hosts.check(&self.coverage, &checker)?;
         self.coverage.adds_up_to(members.len()).then_some(()).ok_or(Rejection::WrongCoverage)?;
         self.check_sketches(members, &checker)?;
+        self.check_groups()?;
         checker.proofs(&self.proofs)
     }
 }

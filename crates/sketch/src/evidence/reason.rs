@@ -1,11 +1,19 @@
 //! The one sentence that says why an answer is suspect, and what to do next.
 
-use super::Statement;
+use super::{Obstacle, Statement};
 use crate::Alarm;
 
 impl Statement {
     pub(super) fn reason(&self, alarm: Alarm, effect: &str) -> String {
         let (cut_off, stores) = (self.hosts.cut_off.len(), self.unheard_stores.len());
+        let is_about_loss = matches!(
+            (alarm, self.obstacle),
+            (Alarm::Unheard { .. } | Alarm::UnheardInScope { .. } | Alarm::Bypassed { .. }, _)
+                | (Alarm::Withheld { .. }, Some(Obstacle::QuerierCutOff | Obstacle::LossyQuerier))
+        );
+        if let Some(obstacle) = self.obstacle.filter(|_| is_about_loss) {
+            return format!("{alarm}, so {effect}; {}", obstacle.advice());
+        }
         let (detail, step) = match alarm {
             Alarm::Unheard { unheard, .. } if 2 * cut_off >= unheard.into() => (
                 format!(", and {cut_off} of them still check in"),

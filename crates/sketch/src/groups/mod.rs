@@ -1,6 +1,9 @@
 //! The matches, broken down by the value of an expression.
 
+mod grouping;
+mod hosts;
 mod interval;
+mod summary;
 mod value;
 
 use std::{cmp::Reverse, collections::BTreeMap};
@@ -10,36 +13,80 @@ use tallyproof_registry::{AgentId, Registry};
 use utoipa::ToSchema;
 
 pub(crate) use self::interval::Draw;
-pub use self::value::GroupValue;
-use self::value::Shown;
+pub use self::{
+    grouping::{Grouping, SavedGroups},
+    hosts::{GroupPage, GroupedHosts},
+    summary::{GroupsSummary, Percentile},
+    value::GroupValue,
+};
+use crate::{
+    AskOptions,
+    values::{Paging, Shown},
+};
 
-/// The most values that an answer lists from its witnesses.
+/// The most values that an answer lists, unless they are stores or regions.
 pub const MAX_GROUPS: usize = 100;
 
 /// The matches on which `group_by` has one value.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Group {
-    /// Any JSON value.
-    #[serde(deserialize_with = "value::read")]
-    pub value: serde_json::Value,
-    /// An estimate, unless the answer has `groups_exact`.
+    #[serde(flatten)]
+    pub shown: Shown,
+    /// How many matches have it. Before evidence version 4 it is an estimate, unless the answer has
+    /// `groups_exact`.
     pub count: u64,
-    /// Holds the true count at least 95% of the time.
+    /// Allows that all the hosts which gave no verdict are in this group.
     pub interval: [u64; 2],
-    /// The value's JSON is longer than 64 bytes. `value` is how it starts, as a string, and the
-    /// group has every value that starts so. A value with a key that starts with
-    /// `$serde_json::private::` is given in the same way, whole.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub cut: bool,
-    /// `group_by` failed on these hosts, so `value` is null.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub failed: bool,
+}
+
+impl std::ops::Deref for Group {
+    type Target = Shown;
+
+    fn deref(&self) -> &Shown {
+        &self.shown
+    }
+}
+
+/// What the registry says of every host, so that no host need be asked for it.
+#[derive(Clone, Copy)]
+pub(crate) enum Label {
+    Store,
+    Region,
+}
+
+impl Label {
+    pub fn named(group_by: &str) -> Option<Self> {
+        match group_by.trim() {
+            "store" => Some(Self::Store),
+            "region" => Some(Self::Region),
+            _ => None,
+        }
+    }
+
+    pub fn is_not_one(group_by: &str) -> bool {
+        Self::named(group_by).is_none()
+    }
+
+    pub fn of(self, registry: &Registry, agent: AgentId) -> &str {
+        let entry = &registry.agents[agent.index()];
+        match self {
+            Self::Store => &registry.stores[entry.store.index()].name,
+            Self::Region => &entry.region,
+        }
+    }
+}
+
+impl AskOptions {
+    /// Whether each host's receipt has a fingerprint for this question.
+    pub fn needs_fingerprints(&self) -> bool {
+        self.group_by.as_deref().is_some_and(Label::is_not_one)
+    }
 }
 
 /// The matches whose values are too many to list.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct OtherGroups {
-    /// How many more values were seen. A sample misses rare ones, so there may be more still.
+    /// How many more values there are. Where groups are estimates, there may be more still.
     pub values: usize,
     pub count: u64,
     pub interval: [u64; 2],
@@ -53,9 +100,35 @@ pub(crate) struct Breakdown {
     /// The labels that no counted match has, though a host with no verdict does.
     pub unheard: Vec<Group>,
     pub exact: bool,
+    /// `None` for an estimate.
+    pub unnamed: Option<u64>,
+    pub summary: Option<GroupsSummary>,
 }
 
 impl Breakdown {
+    /// Any group may lack all of the `most_missing` matches.
+    pub fn of_grouping(grouping: &Grouping, most_missing: u64) -> Self {
+        let (counts, interval) = (grouping.counts(), |count| [count, count + most_missing]);
+        let largest = Paging { limit: Some(MAX_GROUPS), ..Paging::default() };
+        let largest = largest.page(counts.iter().copied().zip(0..)).keys;
+        let count = grouping.of_matches.len() as u64 - largest.iter().map(|it| it.0).sum::<u64>();
+        let values = counts.len() - largest.len();
+        let group =
+            |(count, at)| Group { shown: grouping.shown(at), count, interval: interval(count) };
+        Self {
+            groups: largest.into_iter().map(group).collect(),
+            others: (values > 0).then_some(OtherGroups {
+                values,
+                count,
+                interval: interval(count),
+            }),
+            unheard: Vec::new(),
+            exact: true,
+            unnamed: Some(grouping.unnamed.into()),
+            summary: GroupsSummary::new(&grouping.values, &counts),
+        }
+    }
+
     /// Divides `count` among the group values, in proportion to their witnesses. `most_missed`
     /// bounds the matches that a group of a given size may lack.
     pub fn of_witnesses(
@@ -79,9 +152,9 @@ impl Breakdown {
             (count, [low.min(count), count.max(high + most_missed(high))])
         };
         let groups: Vec<_> = (seen.into_iter())
-            .map(|(Shown { value, cut, failed }, seen)| {
+            .map(|(shown, seen)| {
                 let (count, interval) = estimate(seen, draw.interval(seen));
-                Group { value, count, interval, cut, failed }
+                Group { shown, count, interval }
             })
             .collect();
         let others = (!rest.is_empty()).then(|| {
@@ -92,7 +165,7 @@ impl Breakdown {
             let (count, interval) = estimate(seen, range);
             OtherGroups { values: rest.len(), count, interval }
         });
-        Self { groups, others, unheard: Vec::new(), exact: draw.matches == witnessed }
+        Self { groups, others, exact: draw.matches == witnessed, ..Self::default() }
     }
 
     /// Exact groups, if `group_by` is a label that the registry has for every host. A group's
@@ -104,24 +177,20 @@ impl Breakdown {
         unknown: impl Iterator<Item = AgentId>,
         most_missing: u64,
     ) -> Option<Self> {
-        let label: fn(&Registry, AgentId) -> &str = match group_by {
-            "store" => |it, agent| &it.stores[it.agents[agent.index()].store.index()].name,
-            "region" => |it, agent| &it.agents[agent.index()].region,
-            _ => return None,
-        };
+        let label = Label::named(group_by)?;
         let mut labels = BTreeMap::<_, (u64, u64)>::new();
-        matches.for_each(|it| labels.entry(label(registry, it)).or_default().0 += 1);
-        unknown.for_each(|it| labels.entry(label(registry, it)).or_default().1 += 1);
+        matches.for_each(|it| labels.entry(label.of(registry, it)).or_default().0 += 1);
+        unknown.for_each(|it| labels.entry(label.of(registry, it)).or_default().1 += 1);
         let (mut groups, mut unheard): (Vec<_>, Vec<_>) = (labels.into_iter())
             .map(|(label, (count, unknown))| {
                 let interval = [count, count + unknown.min(most_missing)];
-                Group { value: label.into(), count, interval, cut: false, failed: false }
+                Group { shown: serde_json::Value::from(label).into(), count, interval }
             })
             .filter(|group| group.interval[1] > 0)
             .partition(|group| group.count > 0);
         groups.sort_by_key(|group| Reverse(group.count));
         unheard.sort_by_key(|group| Reverse(group.interval[1]));
         unheard.truncate(MAX_GROUPS);
-        Some(Self { groups, others: None, unheard, exact: true })
+        Some(Self { groups, unheard, exact: true, unnamed: Some(0), ..Self::default() })
     }
 }

@@ -1,31 +1,12 @@
-use std::collections::BTreeMap;
+use serde::{Deserialize, Serialize};
 
-use serde::{Deserialize, Deserializer, Serialize};
-use serde_json::Value;
+use crate::values::{Literal, Shown};
 
-/// The value of `group_by` on one host: up to 64 bytes of its JSON, or empty if evaluation failed.
+/// The value of `group_by` as a host signed it before evidence version 4: up to 64 bytes of its JSON, or
+/// empty if evaluation failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct GroupValue([u8; GroupValue::BYTES]);
-
-/// A value as a group shows it.
-pub(super) struct Shown {
-    pub value: Value,
-    pub cut: bool,
-    pub failed: bool,
-}
-
-/// JSON as it is written. `Value` gives some keys a meaning of its own, and fails on others' use of
-/// them, which would make the whole answer unreadable.
-#[derive(Serialize, Deserialize)]
-#[serde(untagged)]
-enum Literal {
-    List(Vec<Literal>),
-    Map(BTreeMap<String, Literal>),
-    Single(Value),
-}
-
-const RESERVED_KEYS: &str = "$serde_json::private::";
 
 /// The longest escape in JSON, `\u0000`, which a cut may have split.
 const ESCAPE_BYTES: usize = 6;
@@ -42,12 +23,6 @@ impl GroupValue {
         padded
     }
 
-    /// `None` unless it is UTF-8 and then only zeros.
-    pub(crate) fn from_padded(padded: [u8; Self::BYTES]) -> Option<Self> {
-        let text = str::from_utf8(&padded).ok()?.trim_end_matches('\0');
-        (!text.contains('\0')).then_some(Self(padded))
-    }
-
     pub(crate) fn padded(self) -> [u8; Self::BYTES] {
         self.0
     }
@@ -60,44 +35,18 @@ impl GroupValue {
     pub(super) fn shown(&self) -> Shown {
         let text = self.text();
         if let Ok(literal) = serde_json::from_str::<Literal>(text) {
-            return Shown { value: literal.to_value(), cut: literal.is_reserved(), failed: false };
+            return Shown { cut: literal.is_reserved(), ..literal.to_value().into() };
         }
         if text.is_empty() {
-            return Shown { value: Value::Null, cut: false, failed: true };
+            return Shown { failed: true, ..Shown::default() };
         }
         let close = |less| {
             let start = text.get(..text.len().checked_sub(less)?)?;
             serde_json::from_str::<String>(&format!("{start}\"")).ok()
         };
         let start = (0..ESCAPE_BYTES).find_map(close).unwrap_or_else(|| text.into());
-        Shown { value: start.into(), cut: true, failed: false }
+        Shown { value: start.into(), cut: true, ..Shown::default() }
     }
-}
-
-impl Literal {
-    fn is_reserved(&self) -> bool {
-        match self {
-            Self::List(items) => items.iter().any(Self::is_reserved),
-            Self::Map(members) => {
-                members.iter().any(|(key, it)| key.starts_with(RESERVED_KEYS) || it.is_reserved())
-            }
-            Self::Single(_) => false,
-        }
-    }
-
-    /// Its JSON as a string, if a `Value` cannot hold it.
-    fn to_value(&self) -> Value {
-        let value = match self.is_reserved() {
-            true => serde_json::to_string(self).map(Value::String),
-            false => serde_json::to_value(self),
-        };
-        value.expect("it was read from JSON")
-    }
-}
-
-/// Reads the value of a group. Release 0.2.0 saved reserved keys as they were.
-pub(super) fn read<'de, D: Deserializer<'de>>(from: D) -> Result<Value, D::Error> {
-    Ok(Literal::deserialize(from)?.to_value())
 }
 
 impl TryFrom<String> for GroupValue {
@@ -117,9 +66,10 @@ impl From<GroupValue> for String {
 
 #[cfg(test)]
 mod tests {
-    use serde_json::json;
+    use serde_json::{Value, json};
 
     use super::*;
+    use crate::values::read;
 
     fn shown(value: &Value) -> (Value, bool) {
         let Shown { value, cut, .. } = GroupValue::new(&value.to_string()).shown();

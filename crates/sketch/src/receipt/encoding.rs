@@ -1,7 +1,8 @@
 //! A receipt on the wire, where a run that is not named takes no room.
 //!
-//! The first byte has the ciphertext's lowest six bits, and says whether its other bits follow, and
-//! whether the run does. The tag comes last.
+//! The first byte has the verdicts' lowest six bits, and says whether their other bits follow, and
+//! whether the run does. If those bits are given as 0, the fingerprints follow, and then the real bits.
+//! So a receipt without fingerprints pays nothing for them. The tag comes last.
 
 use std::fmt;
 
@@ -9,19 +10,24 @@ use serde::de::{self, SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{Ciphertext, Receipt};
+use super::{Ciphertext, Fingerprints, Receipt};
 
 const LOW_BITS: u32 = 6;
 const HAS_RUN: u8 = 1 << LOW_BITS;
 const HAS_HIGH_BITS: u8 = HAS_RUN << 1;
-const MOST_FIELDS: usize = 4;
+const MOST_FIELDS: usize = 6 + Fingerprints::MAX;
 
 impl Serialize for Receipt {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        let high = Some(self.ciphertext >> LOW_BITS).filter(|&it| it > 0);
+        let Ciphertext { verdicts, fingerprints } = self.ciphertext;
+        let high = Some(verdicts >> LOW_BITS).filter(|&it| it > 0 || !fingerprints.is_empty());
         let flags = high.map_or(0, |_| HAS_HIGH_BITS) | self.run.map_or(0, |_| HAS_RUN);
         let mut fields = to.serialize_tuple(MOST_FIELDS)?;
-        fields.serialize_element(&(flags | (self.ciphertext as u8 % HAS_RUN)))?;
+        fields.serialize_element(&(flags | (verdicts as u8 % HAS_RUN)))?;
+        if !fingerprints.is_empty() {
+            fields.serialize_element(&[0, fingerprints.len() as u8])?;
+            fingerprints.iter().try_for_each(|it| fields.serialize_element(it))?;
+        }
         high.map_or(Ok(()), |it| fields.serialize_element(&it))?;
         self.run.map_or(Ok(()), |it| fields.serialize_element(&it.to_be_bytes()))?;
         fields.serialize_element(&self.tag.to_be_bytes())?;
@@ -46,10 +52,17 @@ impl<'de> Visitor<'de> for Fields {
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Receipt, A::Error> {
         let first: u8 = next(&mut fields)?;
-        let high: Ciphertext = if first & HAS_HIGH_BITS > 0 { next(&mut fields)? } else { 0 };
+        let mut high = (first & HAS_HIGH_BITS > 0).then(|| next(&mut fields)).transpose()?;
+        let mut fingerprints = Fingerprints::default();
+        if high == Some(0_u128) {
+            let count: u8 = next(&mut fields)?;
+            fingerprints = (0..count).map(|_| next(&mut fields)).collect::<Result<_, _>>()?;
+            high = Some(next(&mut fields)?);
+        }
+        let verdicts = high.unwrap_or(0) << LOW_BITS | u128::from(first % HAS_RUN);
         let run = (first & HAS_RUN > 0).then(|| next(&mut fields)).transpose()?;
         Ok(Receipt {
-            ciphertext: high << LOW_BITS | Ciphertext::from(first % HAS_RUN),
+            ciphertext: Ciphertext { verdicts, fingerprints },
             run: run.map(u32::from_be_bytes),
             tag: u64::from_be_bytes(next(&mut fields)?),
         })
@@ -62,12 +75,24 @@ fn next<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(fields: &mut A) -> Result<T
 
 #[cfg(test)]
 mod tests {
+    use tallyproof_registry::Bytes;
+
     use super::*;
 
     #[test]
+    fn any_number_of_fingerprints_comes_back_whole() {
+        for (count, verdicts) in (1..=8).flat_map(|it| [(it, 0), (it, u128::MAX)]) {
+            let fingerprints = (0..count).map(|n| Bytes([n; 8])).collect();
+            let ciphertext = Ciphertext { verdicts, fingerprints };
+            let sent = (Receipt { ciphertext, tag: 7, run: Some(1) }, 9_u8);
+            assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&sent).unwrap()), Ok(sent));
+        }
+    }
+
+    #[test]
     fn a_receipt_of_any_width_comes_back_whole_and_only_a_named_run_takes_room() {
-        for width in 0..=Ciphertext::BITS {
-            let ciphertext = Ciphertext::MAX.unbounded_shr(Ciphertext::BITS - width);
+        for width in 0..=u128::BITS {
+            let ciphertext = u128::MAX.unbounded_shr(u128::BITS - width).into();
             let [bare, named] = [None, Some(0)].map(|run| {
                 let receipt = Receipt { ciphertext, tag: 7, run };
                 let bytes = postcard::to_stdvec(&(receipt, 9_u8)).unwrap();

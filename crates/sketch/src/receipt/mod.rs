@@ -1,22 +1,37 @@
-//! What every agent returns when it is asked: its verdicts, encrypted and then authenticated under
-//! a key that only it and the queriers have. All receipts look alike to a relay.
+//! What every agent returns when it is asked: its verdicts and fingerprints, encrypted and then
+//! authenticated under a key that only it and the queriers have. All receipts look alike to a relay.
 //!
 //! The tags of different agents can be XORed into one, which the querier checks by recomputing them
 //! all (Katz and Lindell, "Aggregate message authentication codes", CT-RSA 2008).
 
 mod encoding;
+mod fingerprints;
+
+use std::hash::Hasher;
 
 use siphasher::sip::SipHasher24;
 use tallyproof_registry::{AgentId, Bytes, Secret};
 
+pub use self::fingerprints::{Fingerprint, Fingerprints};
 use crate::{Digest, Verdict};
 
 /// One host's verdicts on the queries of a sweep, two bits each, the first query lowest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Verdicts(u128);
 
-/// A host's [`Verdicts`], encrypted.
-pub type Ciphertext = u128;
+/// A host's [`Verdicts`] and fingerprints, encrypted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Ciphertext {
+    pub verdicts: u128,
+    pub fingerprints: Fingerprints,
+}
+
+/// For a sweep with no grouped query.
+impl From<u128> for Ciphertext {
+    fn from(verdicts: u128) -> Self {
+        Self { verdicts, ..Self::default() }
+    }
+}
 
 /// A bit for each query of a sweep, the first query lowest.
 pub type QueryMask = u64;
@@ -66,11 +81,13 @@ pub type Token = Bytes<8>;
 #[derive(Clone, Copy)]
 pub struct ReceiptKey([u8; 16], u32);
 
-/// Domain separation for the three uses of the key.
+/// Domain separation for the uses of the key.
 enum Purpose {
     Keystream,
     Tag,
     Token,
+    TextToken,
+    Fingerprint,
 }
 
 impl ReceiptKey {
@@ -91,12 +108,30 @@ impl ReceiptKey {
         queries: usize,
         verdicts: Verdicts,
     ) -> Receipt {
-        let ciphertext = self.apply_keystream(sweep, agent, queries, verdicts.0);
+        self.seal_with(sweep, agent, queries, verdicts, &[])
+    }
+
+    /// The same for a sweep with grouped queries.
+    pub fn seal_with(
+        &self,
+        sweep: &Digest,
+        agent: AgentId,
+        queries: usize,
+        verdicts: Verdicts,
+        fingerprints: &[Fingerprint],
+    ) -> Receipt {
+        let ciphertext = Ciphertext {
+            verdicts: self.apply_keystream(sweep, agent, queries, verdicts.0),
+            fingerprints: self.mask(sweep, agent, fingerprints),
+        };
         Receipt { ciphertext, tag: self.tag(sweep, agent, ciphertext), run: None }
     }
 
     pub fn tag(&self, sweep: &Digest, agent: AgentId, ciphertext: Ciphertext) -> u64 {
-        self.hash(sweep, agent, Purpose::Tag, ciphertext)
+        let mut hasher = SipHasher24::new_with_key(&self.0);
+        hasher.write(&self.input(sweep, agent, Purpose::Tag, ciphertext.verdicts));
+        ciphertext.fingerprints.iter().for_each(|it| hasher.write(&it.0));
+        hasher.finish()
     }
 
     /// This does not authenticate `text`, so check the tag first.
@@ -107,7 +142,7 @@ impl ReceiptKey {
         queries: usize,
         text: Ciphertext,
     ) -> Verdicts {
-        Verdicts(self.apply_keystream(sweep, agent, queries, text))
+        Verdicts(self.apply_keystream(sweep, agent, queries, text.verdicts))
     }
 
     /// `queries` has a bit for each query of the sweep in which the agent is to testify.
@@ -115,13 +150,7 @@ impl ReceiptKey {
         Bytes(self.hash(sweep, agent, Purpose::Token, queries.into()).to_be_bytes())
     }
 
-    fn apply_keystream(
-        &self,
-        sweep: &Digest,
-        agent: AgentId,
-        queries: usize,
-        text: Ciphertext,
-    ) -> u128 {
+    fn apply_keystream(&self, sweep: &Digest, agent: AgentId, queries: usize, text: u128) -> u128 {
         let block = |n: usize| {
             u128::from(self.hash(sweep, agent, Purpose::Keystream, n as u128)) << (64 * n)
         };
@@ -130,12 +159,16 @@ impl ReceiptKey {
     }
 
     fn hash(&self, sweep: &Digest, agent: AgentId, purpose: Purpose, value: u128) -> u64 {
+        SipHasher24::new_with_key(&self.0).hash(&self.input(sweep, agent, purpose, value))
+    }
+
+    fn input(&self, sweep: &Digest, agent: AgentId, purpose: Purpose, value: u128) -> [u8; 53] {
         let mut input = [purpose as u8; 53];
         input[..28].copy_from_slice(&sweep.0[..28]);
         input[28..32].copy_from_slice(&self.1.to_be_bytes());
         input[32..36].copy_from_slice(&agent.0.to_be_bytes());
         input[36..52].copy_from_slice(&value.to_be_bytes());
-        SipHasher24::new_with_key(&self.0).hash(&input)
+        input
     }
 }
 
@@ -172,7 +205,11 @@ mod tests {
         assert_ne!(key().of_run(1).tag(&sweep, AGENT, ciphertext), tag);
         assert_ne!(key().tag(&other, AGENT, ciphertext), tag);
         assert_ne!(key().tag(&sweep, AgentId(10), ciphertext), tag);
-        assert!((0..128).all(|bit| key().tag(&sweep, AGENT, ciphertext ^ 1 << bit) != tag));
+        assert!((0..128).all(|bit| key().tag(
+            &sweep,
+            AGENT,
+            (ciphertext.verdicts ^ 1 << bit).into()
+        ) != tag));
     }
 
     #[test]
@@ -180,15 +217,16 @@ mod tests {
         let mut seen = [0; 4];
         for sweep in 0..=255 {
             let receipt = key().seal(&Bytes([sweep; 32]), AGENT, 1, Verdicts::default());
-            seen[receipt.ciphertext as usize] += 1;
+            seen[receipt.ciphertext.verdicts as usize] += 1;
         }
         assert!(seen.iter().all(|times| (40..90).contains(times)), "{seen:?}");
     }
 
     #[test]
     fn every_verdict_of_a_full_sweep_has_keystream_of_its_own() {
-        let keystream =
-            |sweep| key().seal(&Bytes([sweep; 32]), AGENT, 64, Verdicts::default()).ciphertext;
+        let keystream = |sweep| {
+            key().seal(&Bytes([sweep; 32]), AGENT, 64, Verdicts::default()).ciphertext.verdicts
+        };
         assert_eq!((0..32).map(keystream).fold(0, |all, it| all | it), u128::MAX);
         assert!((0..32).map(keystream).all(|it| it as u64 != (it >> 64) as u64));
     }

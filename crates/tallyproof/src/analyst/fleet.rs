@@ -76,6 +76,7 @@ struct Listing {
 struct Relay {
     name: String,
     address: String,
+    zone: Option<String>,
     layer: Option<u8>,
     parents: Vec<String>,
     state: String,
@@ -126,9 +127,10 @@ impl Relays {
             };
             let offence = relay.offence.map(explain::offence).unwrap_or_default().into();
             let (name, state) = ((BOLD, relay.name), state(relay.state));
-            [name, state, (PLAIN, relay.address), (PLAIN, parents), (PLAIN, offence)]
+            let zone = (PLAIN, relay.zone.unwrap_or_else(|| "-".into()));
+            [name, state, (PLAIN, relay.address), zone, (PLAIN, parents), (PLAIN, offence)]
         };
-        let titles = ["RELAY", "STATE", "ADDRESS", "REPORTS TO", "OFFENCE"];
+        let titles = ["RELAY", "STATE", "ADDRESS", "ZONE", "REPORTS TO", "OFFENCE"];
         self.listing.run(&client, "relays", None, summary, titles, row)?;
         Ok(())
     }

@@ -1,13 +1,17 @@
 //! Which entries of lists each match has, in an answer that is grouped by `hits(...)`.
 
 use anyhow::Result;
+use serde::Deserialize;
+use serde_json::{Deserializer, Value};
 use tallyproof_api::client::Client;
 use tallyproof_api::figures::number;
-use tallyproof_sketch::{Answer, Evidence};
+use tallyproof_sketch::{Answer, values::Shown};
 
 use super::terminal::{BOLD, DIM, PLAIN, harmless, paint, table};
 
 const HOSTS_SHOWN: usize = 40;
+/// More matches than this are read by their groups.
+const MOST_HOSTS: u64 = 10_000;
 const CUT: &str = "  For all of one host's entries, in full: tallyproof host why HOST QUESTION";
 
 /// The `group_by` whose value is the entries that make `expression` true.
@@ -18,29 +22,30 @@ pub fn grouping(expression: &str) -> String {
 
 pub fn are_in(answer: &Answer) -> bool {
     answer.saved
-        && !answer.hosts.is_empty()
+        && answer.count.is_some_and(|it| (1..=MOST_HOSTS).contains(&it))
         && answer.group_by.as_ref().is_some_and(|it| it.starts_with("hits("))
 }
 
-/// Each match that signed, with the entries that it signed for.
+#[derive(Deserialize)]
+struct Row {
+    host: String,
+    #[serde(flatten)]
+    value: Shown,
+}
+
+/// Each match, with its entries.
 pub fn by_host(answer: &Answer, client: &Client, in_full: bool) -> Result<Vec<String>> {
-    let reply = client.get(&format!("/v1/queries/{}/evidence", answer.id))?.success()?;
-    let Evidence { statement, .. } = Evidence::from_json(&reply.body)?;
-    let mut hosts = Vec::from_iter(
-        statement.matches().map(|it| (&it.host, entries(&serde_json::json!(it.value)))),
-    );
-    hosts.sort_unstable();
+    let path = format!("/v1/queries/{}/export?format=jsonl&state=matched", answer.id);
+    let reply = client.get(&path)?.success()?;
+    let rows = Deserializer::from_slice(&reply.body).into_iter::<Row>();
+    let mut hosts =
+        rows.map(|it| it.map(|it| (it.host, entries(&it.value)))).collect::<Result<Vec<_>, _>>()?;
     let more =
         hosts.split_off(if in_full { hosts.len() } else { hosts.len().min(HOSTS_SHOWN) }).len();
-    let row = |(host, entries): &(&String, String)| {
+    let row = |(host, entries): &(String, String)| {
         [(PLAIN, format!("  {}", harmless(host))), (PLAIN, entries.clone())]
     };
-    let title = if answer.exact {
-        "Hosts and their entries"
-    } else {
-        "Hosts that signed, and their entries"
-    };
-    let mut lines = vec![String::new(), paint(BOLD, title)];
+    let mut lines = vec![String::new(), paint(BOLD, "Hosts and their entries")];
     lines.extend(table(&Vec::from_iter(hosts.iter().map(row))));
     lines.extend(
         (more > 0)
@@ -50,11 +55,10 @@ pub fn by_host(answer: &Answer, client: &Client, in_full: bool) -> Result<Vec<St
     Ok(lines)
 }
 
-/// A witness has the start of a JSON list, as text.
-fn entries(value: &serde_json::Value) -> String {
-    let json = value.as_str().unwrap_or_default();
-    match serde_json::from_str::<Vec<String>>(json) {
-        Ok(all) => all.join(", "),
-        Err(_) => json.trim_matches(['[', '"', ',']).replace("\",\"", ", ") + "…",
+fn entries(shown: &Shown) -> String {
+    match &shown.value {
+        Value::Array(all) => Vec::from_iter(all.iter().filter_map(Value::as_str)).join(", "),
+        Value::String(start) => start.trim_matches(['[', '"', ',']).replace("\",\"", ", ") + "…",
+        _ => shown.label(),
     }
 }

@@ -7,12 +7,18 @@ mod fleet;
 mod groups;
 mod hits;
 mod host;
+mod hunt;
 mod indicators;
 mod late;
 mod lists;
 mod monitor;
+mod monitor_file;
+mod relay_paths;
+mod report;
 mod saved;
 mod terminal;
+mod trust;
+mod values;
 mod verify;
 mod watch;
 mod why;
@@ -24,16 +30,21 @@ use clap::Subcommand;
 
 pub use self::fleet::{Relays, Stores};
 pub use self::host::{Files, ShowHost};
+pub use self::hunt::HostFacts;
+pub use self::relay_paths::{ListPaths, SetZone};
 pub use self::why::HostWhy;
 
 #[derive(Subcommand)]
 pub enum Command {
     Ask(ask::Ask),
     Watch(watch::Watch),
+    Hunt(hunt::Hunt),
+    Stack(hunt::Stack),
     Monitor(monitor::Monitor),
     /// List and show saved answers, and download their evidence
     #[command(subcommand)]
     Answer(AnswerAction),
+    Report(report::Report),
     Verify(verify::Verify),
     Indicator(indicators::Indicator),
     List(lists::List),
@@ -55,6 +66,7 @@ pub enum Command {
 pub enum AnswerAction {
     List(saved::History),
     Show(saved::Show),
+    Groups(groups::ListGroups),
     Evidence(saved::Evidence),
 }
 
@@ -64,6 +76,8 @@ impl Command {
         match self {
             Self::Ask(ask) => ask.run(),
             Self::Watch(watch) => watch.run(),
+            Self::Hunt(hunt) => hunt.run().map(succeeded),
+            Self::Stack(stack) => stack.run(),
             Self::Monitor(monitor) => monitor.run().map(succeeded),
             Self::Answer(AnswerAction::List(history)) | Self::History(history) => {
                 history.run().map(succeeded)
@@ -72,6 +86,8 @@ impl Command {
             Self::Answer(AnswerAction::Evidence(evidence)) | Self::Evidence(evidence) => {
                 evidence.run().map(succeeded)
             }
+            Self::Answer(AnswerAction::Groups(groups)) => groups.run().map(succeeded),
+            Self::Report(report) => report.run().map(succeeded),
             Self::Verify(verify) => verify.run(),
             Self::Indicator(indicator) => indicator.run().map(succeeded),
             Self::List(list) => list.run(),

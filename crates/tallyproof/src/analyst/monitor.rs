@@ -5,7 +5,7 @@ use std::fs;
 
 use anstyle::Style;
 use anyhow::{Context, Result};
-use clap::{Args, Subcommand};
+use clap::{Args, Subcommand, ValueEnum};
 use jiff::Timestamp;
 use serde_json::{Value, json};
 use tallyproof_api::client::Client;
@@ -13,15 +13,15 @@ use tallyproof_api::explain;
 use tallyproof_api::figures::number;
 use tallyproof_api::monitor::{
     self, AlarmState, Check, Delivery, DeliveryState, Excuse, Format, Health, MonitorHistory,
-    Monitors, NewMonitor,
+    MonitorOrder, Monitors, NewMonitor,
 };
 use tallyproof_daemon::cli::Connection;
 
-use super::display;
 use super::terminal::{
     BOLD, DIM, GREEN, PLAIN, RED, YELLOW, harmless, heading, local_time, paint, print, print_json,
     table, wrap,
 };
+use super::{display, monitor_file};
 use crate::arguments::{escaped, seconds};
 
 /// Ask on a schedule, and call a webhook when the count is too high
@@ -29,6 +29,7 @@ use crate::arguments::{escaped, seconds};
 #[command(after_help = r#"Examples:
   tallyproof monitor set skimmer '"till-skimmer" in signatures' --every 1m --above 0
   tallyproof monitor set disks 'disk_free_pct < 5' --above 100 --webhook URL --format slack
+  tallyproof monitor apply monitors.toml
   tallyproof monitor show skimmer"#)]
 pub struct Monitor {
     #[command(subcommand)]
@@ -74,8 +75,21 @@ enum Action {
         #[arg(long, value_name = "NAME")]
         owner: Option<String>,
     },
-    /// List every monitor, with its last count
-    List,
+    /// Create or replace the monitors of a TOML file. Doing that again changes nothing
+    #[command(after_help = monitor_file::EXAMPLE)]
+    Apply(monitor_file::Apply),
+    /// List the monitors, with their last counts
+    List {
+        /// Only those whose name, question or owner has each of these words
+        #[arg(value_name = "WORD")]
+        search: Vec<String>,
+        /// What comes first
+        #[arg(long, default_value = "name")]
+        sort: MonitorOrder,
+        /// The most monitors to show [default: all]
+        #[arg(long, short = 'n', value_name = "N")]
+        limit: Option<usize>,
+    },
     /// Show a monitor's latest checks and events
     Show {
         name: String,
@@ -143,11 +157,19 @@ impl Monitor {
                     println!("Try the webhook with `tallyproof monitor test {name}`.");
                 }
             }
-            Action::List => {
-                let reply = client.get("/v1/monitors")?.success()?;
+            Action::Apply(apply) => apply.run(&client, self.json)?,
+            Action::List { search, sort, limit } => {
+                let sort = sort.to_possible_value().expect("no order is hidden");
+                let path = format!(
+                    "/v1/monitors?search={}&sort={}{}",
+                    escaped(&search.join(" ")),
+                    sort.get_name(),
+                    limit.map_or(String::new(), |it| format!("&limit={it}"))
+                );
+                let reply = client.get(&path)?.success()?;
                 match self.json {
                     true => print_json(&reply.body)?,
-                    false => list(reply.json()?)?,
+                    false => list(reply.json()?, &search)?,
                 }
             }
             Action::Show { name, limit } => show(&client, &name, limit, self.json)?,
@@ -173,7 +195,7 @@ impl Monitor {
     }
 }
 
-fn headers(arguments: &[String]) -> Result<BTreeMap<String, String>> {
+pub(super) fn headers(arguments: &[String]) -> Result<BTreeMap<String, String>> {
     let mut headers = BTreeMap::new();
     for argument in arguments {
         let text = match argument.strip_prefix('@') {
@@ -195,10 +217,15 @@ fn extra_headers(monitor: &monitor::Monitor) -> Option<String> {
     (!names.is_empty()).then(|| format!("Its calls have these extra headers: {names}"))
 }
 
-fn list(Monitors { monitors }: Monitors) -> Result<()> {
+fn list(Monitors { monitors, total, .. }: Monitors, search: &[String]) -> Result<()> {
     if monitors.is_empty() {
-        eprintln!("There are no monitors. `tallyproof monitor set` makes one.");
+        match search {
+            [] => eprintln!("There are no monitors. `tallyproof monitor set` makes one."),
+            _ => eprintln!("No monitor has those words."),
+        }
         return Ok(());
+    } else if monitors.len() < total {
+        eprintln!("These are the first {} of {}.", monitors.len(), number(total as u64));
     }
     let titles =
         ["NAME", "STATE", "MATCHED", "ABOVE", "EVERY", "CHECKED", "OWNER", "WEBHOOK", "QUESTION"];

@@ -84,7 +84,7 @@ test("a common answer has its exact count, and its hosts are labelled as a sampl
   assert.equal(await page.locator(".regions dt .quiet").count(), 0);
 });
 
-test("groups are a bar chart, in which an estimate never looks like a count", async () => {
+test("groups are a bar chart, and are counted at any size", async () => {
   const shown = (part) => page.locator(`.groups ${part}`).allTextContents();
   await page.getByLabel("Group by").fill("n < 5 ? host : (n < 50 ? missing : patch)");
   await ask("n < 200");
@@ -96,9 +96,8 @@ test("groups are a bar chart, in which an estimate never looks like a count", as
 
   await page.getByLabel("Group by").fill("n % 2");
   await ask("true");
-  assert.match((await shown(".figure")).join(), /^~\d+,~\d+$/);
-  assert.match((await shown(".range")).join(), /^\d+ to \d+,\d+ to \d+$/);
-  await see(".breakdown", RegExp(`Estimated from a random ${FULL_SAMPLE}`));
+  assert.deepEqual(await shown(".figure"), ["600", "600"]);
+  await see(".breakdown", "Counted host by host");
 
   await page.getByLabel("Group by").fill("patch +");
   assert.equal(await ask("true"), "No answer");
@@ -143,11 +142,12 @@ test("on a phone, history shows status and count, and charts keep their size", a
   };
   await page.setViewportSize({ width: WIDTH, height: 740 });
   await page.getByLabel("Group by").fill("patch");
-  await ask("n > 0");
+  // A group has a range only if some hosts gave no verdict.
+  await ask("n > 0 || missing");
   for (const part of ["dt", ".track", ".figure", ".range"]) await fits(`.groups ${part}`, 12);
   await page.goto(`${lab.queriers[0].url}/#/history`);
   for (const part of [".badge.good", "td.figure strong", "td code"]) await fits(`.saved ${part}`);
-  await page.goto(`${lab.queriers[0].url}/#/watch?where=n > 0`);
+  await page.goto(`${lab.queriers[0].url}/#/watch?where=n > 0 || missing`);
   await fits(".chart text", 11);
   await fits("nav a:last-child");
   await page.setViewportSize({ width: 1280, height: 740 });
@@ -525,9 +525,16 @@ test("a dead or frozen querier is worked around, and with none left there is no 
 
   await lab.fault("kill", "q2", "q3");
   const replies = [];
+  const keys = new Set();
+  page.on("request", (request) => {
+    if (request.method() === "POST" && request.url().includes("/v1/queries?")) {
+      keys.add(request.headers()["idempotency-key"]);
+    }
+  });
   // Each is a stream of events, whose last has the status as its ID.
   page.on("response", async (reply) => {
     const { "idempotency-key": key } = reply.request().headers();
+    if (reply.request().postData()?.includes("even_if_unsaved")) return;
     const status = key && (await reply.text().catch(() => "")).match(/^id: ?(\d+)$/m);
     if (status) replies.push(Number(status[1]));
   });
@@ -539,6 +546,7 @@ test("a dead or frozen querier is worked around, and with none left there is no 
   assert.equal(matches.match(/"matched"/g).length, 12);
   assert.equal(await page.getByText("Permanent link").count(), 0);
   assert.deepEqual(new Set(replies), new Set([503]));
+  assert.ok(keys.size === 1 && !keys.has(undefined), "every attempt has the same key");
 
   await lab.fault("kill", "q4", "q5");
   assert.equal(await ask('patch == "7.2"'), "No answer");

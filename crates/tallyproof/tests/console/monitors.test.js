@@ -3,7 +3,10 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
+import { mkdtemp, rm, writeFile } from "node:fs/promises";
 import { createServer } from "node:http";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
 import { text } from "node:stream/consumers";
 import { after, before, test } from "node:test";
 import { Webhook } from "standardwebhooks";
@@ -153,6 +156,25 @@ test("a host that died in an alarm can be excused, and the monitor then recovers
   await page.getByRole("button", { name: "Excuse these hosts" }).click();
   await see(".events tr", "It did not wait for 1 excused");
   await lab.fault("heal");
+});
+
+test("hundreds of monitors are paged, searched and sorted", async (t) => {
+  const directory = await mkdtemp(join(tmpdir(), "monitors-"));
+  t.after(() => rm(directory, { recursive: true }));
+  const table = (_, n) =>
+    `[monitors.ioc-${n + 100}]\nwhere = '"w${n}" in signatures'\nevery = "${900 - n}m"\n`;
+  await writeFile(join(directory, "m.toml"), Array.from({ length: 120 }, table).join(""));
+  await lab.tallyproof("monitor", "apply", join(directory, "m.toml"));
+  const page = await signedIn(t, lab.token, "monitors");
+  const first = (hasText) => page.locator("tbody tr:first-child", { hasText }).waitFor();
+  await page.getByRole("searchbox").fill("IOC");
+  await page.getByLabel("Sort by").selectOption("every");
+  await page.getByRole("button", { name: "Search" }).click();
+  await first("ioc-219");
+  await page.getByRole("link", { name: "Next" }).click();
+  await first("ioc-169");
+  await page.getByText("51 to 100 of 120").waitFor();
+  await photograph(page, "monitors-paged");
 });
 
 async function signedIn(t, token, path) {

@@ -30,7 +30,8 @@ fn one_agents_key_adds_few_audit_entries_and_can_still_report_a_clone() {
 
 /// Whether the querier says that this client has made too many changes.
 fn is_spent(client: &Client, (name, key): (&str, &SecretKey), address: String) -> bool {
-    let application = RelayApplication { name: name.into(), address, key: key.public() };
+    let application =
+        RelayApplication { name: name.into(), address, key: key.public(), zone: None };
     let reply = client.clone().signing(key).post("/v1/relays", &application);
     let refusal = reply.and_then(|it| it.success()).err();
     refusal.is_some_and(|it| format!("{it:#}").contains("too many changes"))

@@ -73,7 +73,7 @@ fn assert_not_clean(rig: &Rig) -> Value {
 fn await_cure(rig: &Rig) {
     rig.await_hosts(0, HOSTS + 1);
     eventually("no clone is listed", || clones(rig).is_empty());
-    // The leader doubts a host for some seconds after its clone last asked to start.
+    // The sweeper doubts a host for some seconds after its clone last asked to start.
     eventually("the copy's match is verified, with no warning", || {
         let (code, answer) = rig.ask(QUESTION);
         (code, &answer["hosts"], &answer["warnings"]) == (0, &json!(["till"]), &json!([]))
@@ -344,7 +344,7 @@ fn a_clones_report_that_could_not_be_saved_keeps_its_host_in_doubt_after_the_out
     let answer = answer_where(&rig, 2, |it| it["complement"] == HOSTS || warns_of_the_clone(it));
     assert!(warns_of_the_clone(&answer), "{answer}");
 
-    // The next leader never hears from it. In a large fleet, its next try can be a minute later.
+    // The next sweeper never hears from it. In a large fleet, its next try can be a minute later.
     assert_eq!(clone.post("/v1/clones", &report).unwrap().status, 503);
     ["q1", "q2"].iter().for_each(|querier| rig.launch(querier));
     let answer = answer_where(&rig, 0, |it| it["saved"] == true && warns_of_the_clone(it));
@@ -430,16 +430,16 @@ fn a_host_that_restarts_at_once_is_not_listened_for_at_any_querier() {
 }
 
 #[test]
-fn a_new_leader_doubts_a_host_whose_copy_was_waiting_to_start() {
+fn a_new_sweeper_doubts_a_host_whose_copy_was_waiting_to_start() {
     let mut rig = Rig::start(3, 3, HOSTS);
     let copy = newcomer(&rig);
-    let leader = rig.get("/v1/status")["leader"].as_str().unwrap().to_owned();
-    // It asks once, and the next leader never hears from it.
+    let sweeper = rig.get("/v1/status")["sweeper"].as_str().unwrap().to_owned();
+    // It asks once, and the next sweeper never hears from it.
     eventually("it is told to wait", || {
         copy.send(&rig.client, 0).is_ok_and(|reply| matches!(reply.status, 202 | 423))
     });
-    rig.stop(&leader, Signal::KILL);
-    let reply = rig.client.ask_at(usize::from(leader == "q1"), QUESTION, None).unwrap();
+    rig.stop(&sweeper, Signal::KILL);
+    let reply = rig.client.ask_at(usize::from(sweeper == "q1"), QUESTION, None).unwrap();
     let answer: Value = reply.json().unwrap();
     assert!(answer["status"] != "verified", "{answer}");
 }
@@ -464,8 +464,8 @@ fn warnings_alone(rig: &Rig, querier: usize) -> String {
 fn a_host_whose_copy_was_waiting_to_start_stays_in_doubt_while_there_is_no_majority() {
     let mut rig = Rig::start(3, 3, HOSTS);
     let (copy, names) = (newcomer(&rig), ["q1", "q2", "q3"]);
-    let leader = rig.get("/v1/status")["leader"].clone();
-    let follower = usize::from(leader == "q1");
+    let sweeper = rig.get("/v1/status")["sweeper"].clone();
+    let follower = usize::from(sweeper == "q1");
     // The second reply shows that the follower has synced since the first.
     for _ in 0..2 {
         eventually("it is told to wait", || {
@@ -489,7 +489,7 @@ fn a_host_whose_copy_starts_while_there_is_no_majority_is_in_doubt() {
 }
 
 #[test]
-fn the_next_leader_doubts_a_host_whose_copy_asked_only_during_an_outage() {
+fn the_next_sweeper_doubts_a_host_whose_copy_asked_only_during_an_outage() {
     let mut rig = Rig::start(3, 3, HOSTS);
     ["q1", "q2"].iter().for_each(|querier| _ = rig.stop(querier, Signal::KILL));
     let copy = newcomer(&rig);
@@ -704,13 +704,13 @@ fn an_older_copy_never_says_no_for_a_frozen_host_however_it_is_restarted() {
 }
 
 #[test]
-fn a_new_leader_finds_an_older_disk_and_an_admin_can_say_that_it_is_the_hosts_own() {
+fn a_new_sweeper_finds_an_older_disk_and_an_admin_can_say_that_it_is_the_hosts_own() {
     let mut rig = fleet_with_cards("52:54:00");
     replace_a_match_by_an_older_copy(&mut rig);
     thread::sleep(Duration::from_secs(2));
-    let leader = rig.get("/v1/status")["leader"].as_str().unwrap().to_owned();
-    rig.stop(&leader, Signal::KILL);
-    rig.launch(&leader);
+    let sweeper = rig.get("/v1/status")["sweeper"].as_str().unwrap().to_owned();
+    rig.stop(&sweeper, Signal::KILL);
+    rig.launch(&sweeper);
     (0..3).for_each(|querier| rig.await_ready(querier));
     rig.launch("copy");
     await_the_copys_answer(&rig);

@@ -64,6 +64,28 @@ fn two_queriers_of_three_refuse_a_key_and_ask_still_gets_a_count() {
 }
 
 #[test]
+fn a_question_is_saved_once_though_ask_had_begun_to_settle_for_an_unsaved_count() {
+    let rig = Rig::start(5, 3, 2);
+    let signal = |signal| ["q3", "q4", "q5"].iter().for_each(|it| rig.signal(it, signal));
+    for (number, frozen_ms) in [1900, 2200, 2500].into_iter().enumerate() {
+        (0..5).for_each(|querier| rig.await_ready(querier));
+        let question = format!("{QUESTION} && {number} >= 0");
+        signal(Signal::STOP);
+        thread::scope(|scope| {
+            scope.spawn(|| rig.client.ask(&question));
+            thread::sleep(Duration::from_millis(frozen_ms));
+            signal(Signal::CONT);
+            // By then every attempt has ended.
+            thread::sleep(Duration::from_secs(5));
+        });
+        let history = rig.get("/v1/queries");
+        let saved =
+            history["answers"].as_array().unwrap().iter().filter(|it| it["where"] == question);
+        assert!(saved.count() <= 1, "{history}");
+    }
+}
+
+#[test]
 fn two_queriers_of_three_stay_ready_for_a_load_balancer() {
     let mut rig = Rig::start(3, 0, 0);
     rig.stop("q3", Signal::KILL);
@@ -76,20 +98,20 @@ fn two_queriers_of_three_stay_ready_for_a_load_balancer() {
 }
 
 #[test]
-fn a_question_whose_time_a_frozen_leader_has_used_up_is_refused() {
+fn a_question_whose_time_a_frozen_sweeper_has_used_up_is_refused() {
     let rig = Rig::start(3, 3, 2);
-    // A question that is slow to arrive finds the next leader.
+    // A question that is slow to arrive finds the next sweeper.
     eventually("a question is refused", || {
         (0..3).for_each(|querier| rig.await_ready(querier));
         let status = rig.get("/v1/status");
-        let Some(leader) = status["leader"].as_str() else { return false };
+        let Some(sweeper) = status["sweeper"].as_str() else { return false };
         let mut config = ClientConfig::load(&rig.path("fleet/client.toml")).unwrap();
-        config.url = vec![config.url.swap_remove(usize::from(leader == "q1"))];
+        config.url = vec![config.url.swap_remove(usize::from(sweeper == "q1"))];
         let follower = Client::new(&config).unwrap();
-        rig.signal(leader, Signal::STOP);
+        rig.signal(sweeper, Signal::STOP);
         let reply = follower.post("/v1/queries", &json!({ "where": QUESTION, "timeout_ms": 500 }));
-        rig.signal(leader, Signal::CONT);
-        reply.is_ok_and(|it| String::from_utf8_lossy(&it.body).contains("the leader was lost"))
+        rig.signal(sweeper, Signal::CONT);
+        reply.is_ok_and(|it| String::from_utf8_lossy(&it.body).contains("the sweeper was lost"))
     });
 }
 

@@ -27,7 +27,7 @@ fn pass_on_strangers(rig: &mut Rig) {
             let witness = Witness { agent: AgentId(7), seal: Bytes([0; 16]).into(), signature };
             let report = Report { relay: RelayId(7), witnesses: vec![witness], signature };
             let route = [0, 7].map(RelayId).into_iter().collect();
-            let content: Content = Content::Witnesses { query: 0, report };
+            let content: Content = Content::Witnesses { query: 0.into(), report };
             let reply = Reply {
                 more: Default::default(),
                 route,

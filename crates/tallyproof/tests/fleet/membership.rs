@@ -118,7 +118,8 @@ fn a_node_whose_move_is_waiting_is_taken_out_at_the_first_request() {
         let application = AgentApplication { moves: true, ..application };
         rig.client.clone().signing(&host).post("/v1/hosts", &application).unwrap();
         let address = format!("127.0.0.1:{n}");
-        let application = RelayApplication { name: "r0".into(), address, key: relay.public() };
+        let application =
+            RelayApplication { name: "r0".into(), address, key: relay.public(), zone: None };
         rig.client.clone().signing(&relay).post("/v1/relays", &application).unwrap();
     };
     let version = || rig.get("/v1/status")["registry_version"].take();

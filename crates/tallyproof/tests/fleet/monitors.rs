@@ -58,10 +58,72 @@ fn analysts_cannot_use_up_the_monitors_even_by_racing() {
     assert_eq!(rig.get("/v1/monitors")["monitors"].as_array().unwrap().len(), 20);
     assert_eq!(set(&ann, "first"), 200, "replacing a monitor takes no new place");
 
+    let rare = json!({ "where": "false", "every_s": 86_400 });
+    let most = serde_json::Map::from_iter((0..4800).map(|n| (format!("most-{n}"), rare.clone())));
+    rig.client.post("/v1/monitors", &json!({ "monitors": most })).unwrap().success().unwrap();
     let others = ["b", "c", "d", "e", "f", "g", "h", "i"];
     let made = others.map(|name| fill(name, &rig.client_for(name, ANALYST)));
     assert_eq!(made, [20, 20, 20, 20, 20, 20, 10, 0]);
     assert_eq!(fill("admin", &rig.client), 50);
+}
+
+#[test]
+fn monitors_that_are_set_at_once_never_conflict() {
+    let rig = Rig::start(3, 0, 0);
+    let (ann, admin) = (&rig.client_for("ann", ANALYST), &rig.client);
+    thread::scope(|scope| {
+        for n in 0..100 {
+            let name = if n < 80 { format!("m{n}") } else { "shared".into() };
+            scope.spawn(move || assert_eq!(set(if n < 20 { ann } else { admin }, &name), 200));
+        }
+    });
+    eventually("all are listed", || rig.get("/v1/monitors?limit=1")["total"] == 81);
+}
+
+#[test]
+fn a_file_of_monitors_is_applied_whole_and_once_and_can_be_searched() {
+    let rig = Rig::start(3, 0, 0);
+    let path = rig.path("monitors.toml");
+    let write = |numbers: std::ops::Range<u32>, more: &str| {
+        let table = |n| format!("[monitors.cis-{n:04}]\r\nwhere = 'uptime_s == {n}'\r\n");
+        let defaults = "\u{feff}[defaults]\nevery = '1d'\nabove = 3\n";
+        std::fs::write(&path, format!("{defaults}{}{more}", String::from_iter(numbers.map(table))))
+            .unwrap();
+    };
+    let command = ["monitor", "apply", path.to_str().unwrap()];
+    let apply = |options: &[&str]| {
+        rig.run(&[&command, options].concat()).lines().last().unwrap().to_owned()
+    };
+    assert_eq!(set(&rig.client, "other"), 200);
+    for mistake in ["where = 'n =='", "where = 'true'\nevery = 'often'", "above = 1"] {
+        write(0..3000, &format!("[monitors.last]\n{mistake}"));
+        assert!(rig.refusal(&command).contains("monitor last"), "{mistake}");
+    }
+    write(0..5000, "");
+    assert!(rig.refusal(&command).contains("there can be 5000"));
+    write(0..3000, "");
+    assert!(apply(&["--dry-run"]).starts_with("3,000 to be created"));
+    assert_eq!(apply(&[]), "3,000 created, 0 replaced, 0 deleted, 0 unchanged");
+    assert_eq!(apply(&[]), "0 created, 0 replaced, 0 deleted, 3,000 unchanged");
+    write(10..3000, "[monitors.cis-0009]\nwhere = 'Patch == 1'\nevery = '1h'");
+    assert_eq!(apply(&["--prune", "cis-"]), "0 created, 1 replaced, 9 deleted, 2,990 unchanged");
+
+    let page = |query: &str| {
+        let page = rig.get(&format!("/v1/monitors?{query}"));
+        let names =
+            Vec::from_iter(page["monitors"].as_array().unwrap().iter().map(|it| &it["name"]));
+        json!([names, page["total"], page["next"]])
+    };
+    for (query, expected) in [
+        ("limit=2", json!([["cis-0009", "cis-0010"], 2992, 2])),
+        ("limit=5&offset=2990", json!([["cis-2999", "other"], 2992, null])),
+        ("search=pATCH+cis", json!([["cis-0009"], 1, null])),
+        ("search=cis-0&sort=every&limit=1", json!([["cis-0009"], 991, 1])),
+    ] {
+        eventually(query, || page(query) == expected);
+    }
+    let metrics = String::from_utf8(rig.client.get("/metrics").unwrap().body).unwrap();
+    assert_eq!(metrics.matches("tallyproof_monitor_threshold{").count(), 500);
 }
 
 /// A fleet of ten, in which one silent host leaves answers verified, with a monitor that is firing.

@@ -84,10 +84,10 @@ fn a_querier_that_is_out_of_touch_verifies_matches_but_rules_none_out() {
         });
         json!([asked.0, asked.1["count"], asked.1["interval"]])
     };
-    assert_eq!(hearing_all("patch == '9'"), json!([4, 0, [0, 3]]));
+    assert_eq!(hearing_all("patch == '9'"), json!([4, 0, [0, u32::MAX]]));
     // It may have enrolled at the others.
-    assert_eq!(hearing_all("host == 'h3'"), json!([4, 0, [0, 3]]));
-    assert_eq!(hearing_all("patch == '7.2'"), json!([6, 2, [2, 3]]));
+    assert_eq!(hearing_all("host == 'h3'"), json!([4, 0, [0, u32::MAX]]));
+    assert_eq!(hearing_all("patch == '7.2'"), json!([6, 2, [2, u32::MAX]]));
 }
 
 /// The alert rules take the least that any querier reports, so one old 0 would silence them.

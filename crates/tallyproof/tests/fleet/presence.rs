@@ -91,6 +91,14 @@ fn the_hosts_of_a_silent_store_do_not_expire_until_its_outage_is_confirmed() {
 }
 
 #[test]
+fn an_outage_may_name_all_the_stores_of_a_large_fleet() {
+    let rig = Rig::start(3, 1, 0);
+    let stores = Vec::from_iter((0..20_000).map(|n| format!("north-west-{n}")));
+    let reply = rig.client.post("/v1/outages", &json!({ "stores": stores })).unwrap();
+    assert_eq!(reply.status, 404, "it was not read as far as the first name");
+}
+
+#[test]
 fn a_check_in_ends_a_lease_and_one_from_outside_the_stores_makes_a_silent_host_away() {
     let mut rig = Rig::start(3, 1, 0);
     rig.run(&["settings", "--check-in-s", "600"]);
@@ -159,18 +167,18 @@ fn an_agent_that_is_too_old_to_be_asked_is_not_expected_of_its_relays() {
 }
 
 #[test]
-fn a_new_leader_expects_an_away_host_that_checked_in_with_the_last() {
+fn a_new_sweeper_expects_an_away_host_that_checked_in_with_the_last() {
     let mut rig = Rig::start(3, 1, 6);
     rig.run(&["settings", "--check-in-s", "900"]);
     let [name, ..] = lose_a_store(&mut rig);
     rig.client_as(name).get("/v1/card").unwrap().success().unwrap();
     assert_eq!(rig.ask("false").1["away"], 2);
     std::thread::sleep(std::time::Duration::from_secs(2));
-    let leader = rig.get("/v1/status")["leader"].clone();
-    rig.stop(leader.as_str().unwrap(), Signal::KILL);
+    let sweeper = rig.get("/v1/status")["sweeper"].clone();
+    rig.stop(sweeper.as_str().unwrap(), Signal::KILL);
     eventually("another querier leads", || {
         let status = rig.client.get("/v1/status").and_then(|it| it.json::<Value>());
-        status.is_ok_and(|it| it["leader"].is_string() && it["leader"] != leader)
+        status.is_ok_and(|it| it["sweeper"].is_string() && it["sweeper"] != sweeper)
     });
     assert_eq!(rig.ask("false").1["away"], 2);
 }

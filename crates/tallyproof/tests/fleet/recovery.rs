@@ -156,6 +156,14 @@ fn without_keepsakes_only_the_first_admin_gets_in_and_nothing_is_verified_until_
     eventually("the old host says no", || rig.ask(QUESTION).1["complement"] == 1);
     let (code, answer) = rig.ask(QUESTION);
     assert!(code == 4 && answer["reason"].to_string().contains("restore"), "{answer}");
+    // `h0` has yet to call, so the querier knows of one machine, and there are two.
+    assert_eq!(rig.ask("true").1["interval"][1], u32::MAX);
+    let said = rig.command(&["ask", "true", "--by", "store"]).output().unwrap().stdout;
+    let said = String::from_utf8(said).unwrap();
+    assert!(said.contains("no upper bound") && !said.contains("4,294"), "{said}");
+    let hunt =
+        rig.client.put("/v1/hunts/early", &json!({ "where": QUESTION, "for_s": 60 })).unwrap();
+    assert!(hunt.status == 503 && String::from_utf8(hunt.body).unwrap().contains("may lack hosts"));
     assert_eq!(status(&rig, &ann), 503);
     assert_eq!(crate::restore::ask_back_in(&rig, "h0", |_| {}).status, 503);
 

@@ -65,8 +65,14 @@ fn marking_a_fact_hides_the_answers_that_were_saved_before() {
     let ask = || ann.ask_with_at(1, "true", &options, Some("key")).unwrap();
     let answer: Value = ask().json().unwrap();
     let id = answer["id"].as_str().unwrap();
-    let everywhere =
-        ["/v1/queries", "/v1/queries/{id}", "/v1/queries/{id}/evidence", "/v1/streams/answers"];
+    let everywhere = [
+        "/v1/queries",
+        "/v1/queries/{id}",
+        "/v1/queries/{id}/evidence",
+        "/v1/queries/{id}/export",
+        "/v1/queries/{id}/groups",
+        "/v1/streams/answers",
+    ];
     assert_eq!(leaks(&rig, &ann, id), everywhere);
 
     rig.run(&["sensitive", "mark", "till.pin"]);

@@ -58,6 +58,7 @@ impl Running {
             inventory: Some(file),
             paths: Some(settings.paths.into()),
             profile: settings.profile.clone(),
+            sites: settings.sites,
             burst_ms: Some(settings.burst_ms),
             churn: Some(CHURN),
             seed: Some(seed.0),
@@ -162,7 +163,7 @@ impl Rig for Running {
 
     fn restart_leader(&mut self) -> Result<()> {
         let status: Value = self.client.get("/v1/status")?.success()?.json()?;
-        let nodes = vec![status["leader"].as_str().context("no querier leads")?.to_owned()];
+        let nodes = vec![status["sweeper"].as_str().context("no querier sweeps")?.to_owned()];
         self.lab.fault(Fault::Kill { nodes: nodes.clone() })?;
         self.lab.fault(Fault::Start { nodes })
     }

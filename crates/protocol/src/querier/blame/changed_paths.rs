@@ -1,11 +1,12 @@
 //! No relay is blamed for a store that it has just been given, or is about to lose.
 //!
 //! Hosts open the links to their relays, and may learn of a new one only at their next check-in.
-//! Only a change of the store's relays starts that wait, so a dropper cannot renew it.
+//! A change of the store's relays starts that wait. A relay's own new address does so only once in two
+//! days, so a dropper cannot renew it.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tallyproof_registry::{Registry, RelayId, StoreId};
+use tallyproof_registry::{NewLink, Registry, RelayId, StoreId};
 
 use crate::{Time, crowd_delay};
 
@@ -20,16 +21,24 @@ pub struct ChangedPaths {
 }
 
 impl ChangedPaths {
-    /// Notes each store's relays that are in only one of the two versions. A new store's hosts are
-    /// told of its relays when they enrol, and to a querier that is starting every store is new.
+    /// Notes each store's relays that are in only one of the two versions, and the links that
+    /// the new one dates. Only those are known to a querier that is starting, to which every store is new.
     pub fn note(&mut self, old: &Registry, new: &Registry) {
         let period = Duration::from_secs(new.settings.check_in_s.into());
-        for (id, (earlier, store)) in (0..).map(StoreId).zip(old.stores.iter().zip(&new.stores)) {
-            let before = &earlier.relays;
-            let has_changed = |it: &&RelayId| before.contains(it) != store.relays.contains(it);
-            let changed = before.iter().chain(&store.relays).filter(has_changed);
-            let wait = period + LINKED_WITHIN + crowd_delay(store.seats);
-            self.undated.extend(changed.map(|&relay| ((id, relay), wait)));
+        let wait =
+            |store: StoreId| period + LINKED_WITHIN + crowd_delay(new.stores[store.index()].seats);
+        let is_news =
+            |it: &&NewLink| it.store.index() >= old.stores.len() || !old.new_links.contains(it);
+        // Versions are Unix seconds, so the newest shows how much of a wait is surely over.
+        for &NewLink { store, relay, since } in new.new_links.iter().filter(is_news) {
+            let age = Duration::from_secs(new.version.saturating_sub(since).into());
+            self.undated.insert((store, relay), wait(store).saturating_sub(age));
+        }
+        for id in (0..old.stores.len().min(new.stores.len()) as u32).map(StoreId) {
+            let (before, after) = (old.paths_of(id), new.paths_of(id));
+            let has_changed = |it: &&RelayId| before.contains(it) != after.contains(it);
+            let changed = before.iter().chain(&after).filter(has_changed);
+            self.undated.extend(changed.map(|&relay| ((id, relay), wait(id))));
         }
     }
 

@@ -8,6 +8,7 @@ use std::{
     sync::Arc,
 };
 
+use rustc_hash::{FxBuildHasher, FxHashSet};
 use serde::{Deserialize, Serialize};
 use tallyproof_question::Question;
 use tallyproof_registry::AgentId;
@@ -134,9 +135,6 @@ impl EarlierMatches {
         receipts: &Receipts,
     ) {
         query.has_shown_more = false;
-        if query.is_trial() {
-            return;
-        }
         let (matches, decoys) = (query.sketch.iter().collect(), query.complement.iter().collect());
         let silence = usual_silence(receipts.counts(), receipts.topology.registry.settings.into());
         let exposure = Exposure { matches, withheld, decoys, matched: query.matched, silence };
@@ -538,6 +536,6 @@ fn usual_silence(fleet: HostCounts, tolerance: Tolerance) -> [(Finding, f64); 2]
 }
 
 fn latest(new: Vec<AgentId>, old: impl Iterator<Item = AgentId>, most: usize) -> Vec<AgentId> {
-    let mut seen = HashSet::new();
+    let mut seen = FxHashSet::with_capacity_and_hasher(new.len(), FxBuildHasher);
     new.into_iter().chain(old).filter(|&agent| seen.insert(agent)).take(most).collect()
 }

@@ -3,6 +3,7 @@
 mod changed_paths;
 mod cut_off_stores;
 mod earlier_matches;
+mod obstacle;
 mod older_matches;
 mod relays;
 mod saved_matches;
@@ -10,4 +11,5 @@ mod saved_matches;
 pub use changed_paths::ChangedPaths;
 pub use cut_off_stores::CutOffStores;
 pub use earlier_matches::{EarlierMatches, Missing, Present};
-pub use relays::{Accusations, Droppers, FAILURES_TO_NAME, Forgers, Strangers};
+pub use obstacle::find_obstacle;
+pub use relays::{Accusations, Droppers, Forgers, Strangers};

@@ -1,8 +1,8 @@
 //! Names relays that drop witnesses, even while other routes make up for them.
 //!
 //! A witness that arrives over one route proves that its agent replies. The querier then asks the
-//! host's other routes for it, for as long as any outage lasts. Dropping cannot be proven, and a
-//! dead relay looks the same. A store that is silent altogether says nothing of its relays.
+//! host's other routes for it, for as long as any outage lasts. Dropping cannot be proven, and only
+//! its pongs tell a dropper from a dead relay. A store that is silent altogether says nothing of its relays.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -15,13 +15,21 @@ use tallyproof_sketch::Proof;
 use super::ChangedPaths;
 use crate::{
     Time,
-    querier::{Topology, fleet_state::FleetState, sweep::OpenSweep},
+    querier::{
+        Topology,
+        fleet_state::FleetState,
+        pings::{Attendance, Pings},
+        sweep::{CHECKED_HOSTS, OpenSweep},
+    },
     wire::Route,
 };
 
 /// A relay is named only after it has failed in this many sweeps, and for as many hosts. One or two
 /// hosts may have gone down, be compromised, or have no link to the relay.
-pub const FAILURES_TO_NAME: usize = 3;
+const FAILURES_TO_NAME: usize = CHECKED_HOSTS;
+
+/// A relay that has just been silent may have been dead. A dropper can feign that only so often.
+const EXCUSES: u8 = 3;
 
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(120);
 
@@ -30,7 +38,11 @@ const FORGOTTEN_AFTER: Duration = Duration::from_secs(120);
 const MAX_PROOFS: usize = 512;
 
 #[derive(Default)]
-pub struct Droppers(BTreeMap<RelayId, Suspicion>);
+pub struct Droppers {
+    suspicions: BTreeMap<RelayId, Suspicion>,
+    /// The relays that must show that they run, each with the ping after which they must.
+    awaited: BTreeMap<RelayId, u64>,
+}
 
 /// The relays that have lately sent reports with false signatures. A link's MAC shows who sent one,
 /// but only to the node above, so a relay is named once no single relay can have made that up.
@@ -92,13 +104,44 @@ struct Suspicion {
     /// The first few hosts whose witnesses were lost.
     hosts: BTreeSet<AgentId>,
     updated_at: Time,
+    /// The latest ping when a failure was last counted or excused.
+    ping: u64,
+    excuses: u8,
+}
+
+impl Suspicion {
+    /// The failure that would get the relay named counts only if it was running meanwhile, and so were
+    /// the relays `below` it on some route that failed.
+    fn count_failure(&mut self, relay: RelayId, below: &[&[RelayId]], pings: &Pings) {
+        let has_run = |&it: &RelayId| pings.attendance_since(it, self.ping) == Attendance::Running;
+        let is_decisive =
+            self.hosts.len() >= FAILURES_TO_NAME && below.iter().any(|it| it.iter().all(has_run));
+        match pings.attendance_since(relay, self.ping) {
+            _ if !self.is_nearly_named() => self.sweeps += 1,
+            Attendance::Absent => return,
+            Attendance::Resumed if self.excuses < EXCUSES => self.excuses += 1,
+            _ => self.sweeps += usize::from(is_decisive),
+        }
+        self.ping = pings.latest();
+    }
+
+    fn is_nearly_named(&self) -> bool {
+        self.sweeps + 1 == FAILURES_TO_NAME
+    }
 }
 
 impl Droppers {
+    /// Whether a pong from this relay is needed for the next failure to get it, or one above it, named.
+    pub fn awaits_pong(&self, relay: RelayId, pings: &Pings) -> bool {
+        self.awaited.get(&relay).is_some_and(|&since| {
+            !pings.is_down(relay) && pings.attendance_since(relay, since) == Attendance::Absent
+        })
+    }
+
     /// Drops the suspicions that are old, or that witnesses in this sweep have disproved.
     pub fn clear(&mut self, now: Time, sweep: &OpenSweep) {
         let works = |relay: RelayId| sweep.reports.has_crossed(relay);
-        self.0.retain(|&relay, it| !works(relay) && now - it.updated_at < FORGOTTEN_AFTER);
+        self.suspicions.retain(|&relay, it| !works(relay) && now - it.updated_at < FORGOTTEN_AFTER);
     }
 
     /// Learns from a sweep that is over. A route that brought nothing counts against its highest
@@ -109,11 +152,12 @@ impl Droppers {
         sweep: &OpenSweep,
         quarantined: &BTreeMap<RelayId, Proof>,
         changed: &ChangedPaths,
+        pings: &Pings,
     ) {
         let topology = &sweep.receipts.topology;
         let works = |relay: RelayId| sweep.reports.has_crossed(relay);
         self.clear(now, sweep);
-        let mut failed = BTreeSet::new();
+        let mut failed = BTreeMap::<_, Vec<_>>::new();
         for (part, hosts) in sweep.witnessed() {
             let is_open = |route: &&Route| !route.iter().any(|it| quarantined.contains_key(it));
             let store = topology.parts[part].id.store;
@@ -122,11 +166,11 @@ impl Droppers {
             };
             for route in topology.routes(part).iter().filter(is_open).filter(is_settled) {
                 let Some(at) = route.iter().position(|&relay| !works(relay)) else { continue };
-                let suspicion = self.0.entry(route[at]).or_insert_with(|| {
+                let suspicion = self.suspicions.entry(route[at]).or_insert_with(|| {
                     let (above, hosts) = (route[..at].to_vec(), BTreeSet::new());
-                    Suspicion { sweeps: 0, above, hosts, updated_at: now }
+                    Suspicion { sweeps: 0, above, hosts, updated_at: now, ping: 0, excuses: 0 }
                 });
-                suspicion.sweeps += usize::from(failed.insert(route[at]));
+                failed.entry(route[at]).or_default().push(&route[at + 1..]);
                 suspicion.above.retain(|it| route.contains(it));
                 if suspicion.hosts.len() < FAILURES_TO_NAME {
                     suspicion.hosts.extend(&hosts);
@@ -134,25 +178,37 @@ impl Droppers {
                 suspicion.updated_at = now;
             }
         }
+        self.awaited.clear();
+        for (&relay, suspicion) in &mut self.suspicions {
+            let below = failed.remove(&relay).unwrap_or_default();
+            if !below.is_empty() {
+                suspicion.count_failure(relay, &below, pings);
+            }
+            if suspicion.is_nearly_named() && !pings.is_silent(relay) {
+                let relays = below.into_iter().flatten().chain([&relay]);
+                self.awaited.extend(relays.map(|&it| (it, suspicion.ping)));
+            }
+        }
     }
 
     fn named(&self, registry: &Registry) -> impl Iterator<Item = RelayId> {
-        self.0.keys().copied().filter(|&relay| self.is_named(relay, registry))
+        self.suspicions.keys().copied().filter(|&relay| self.is_named(relay, registry))
     }
 
     /// Losses that one relay above explains name nobody, unless no second parent could tell the
-    /// two apart. A parent that is named itself cannot.
+    /// two apart. A parent that is named itself cannot, and an extra path can.
     fn is_named(&self, relay: RelayId, registry: &Registry) -> bool {
         let parents = registry.relays.get(relay.index()).into_iter().flat_map(|it| &it.parents);
         let working = parents.filter(|&&parent| !self.is_named(parent, registry));
-        self.0.get(&relay).is_some_and(|suspicion| {
-            suspicion.sweeps.min(suspicion.hosts.len()) >= FAILURES_TO_NAME
-                && (suspicion.above.is_empty() || working.count() < 2)
+        let extra = usize::from(registry.reports_to_queriers(relay));
+        self.suspicions.get(&relay).is_some_and(|suspicion| {
+            suspicion.sweeps >= FAILURES_TO_NAME
+                && (suspicion.above.is_empty() || working.count() + extra < 2)
         })
     }
 
     pub fn forget(&mut self, relay: RelayId) {
-        self.0.remove(&relay);
+        self.suspicions.remove(&relay);
     }
 }
 
@@ -176,6 +232,7 @@ impl<'a> Accusations<'a> {
             .collect();
 
         let cutting_off = fleet.cut_off_stores.named(&fleet.unheard_stores);
+        let cutting_off = cutting_off.filter(|&relay| !fleet.pings.is_silent(relay));
         let suspected: BTreeSet<_> = fleet.droppers.named(registry).chain(cutting_off).collect();
         let mut named = proven;
         let mut name =

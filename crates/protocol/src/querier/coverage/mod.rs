@@ -14,15 +14,15 @@ use std::{
 use tallyproof_question::Question;
 use tallyproof_registry::{AgentId, StoreId};
 use tallyproof_sketch::{
-    AgentSet, Answer, AskOptions, Checked, Coverage, DirectPath, Evidence, HostCounts, HostSets,
-    MAX_LISTED_HOSTS, Missed, OpenedWitness, Opening, Proof, Query, Sketch, Statement,
-    StoreMatches, Verdict, WaitedFor,
+    AgentSet, Answer, AskOptions, Checked, Coverage, DirectPath, Evidence, Grouping, HostCounts,
+    HostSets, MAX_LISTED_HOSTS, Missed, Obstacle, OpenedWitness, Opening, Proof, Query, Sketch,
+    Statement, StoreMatches, Verdict, WaitedFor,
 };
 
 use super::{
     blame::{EarlierMatches, Missing, Present},
     scope::Scope,
-    sweep::{Presence, Receipts},
+    sweep::{Named, Presence, Receipts},
 };
 use crate::wire::Seats;
 
@@ -48,6 +48,8 @@ pub struct Collected {
     /// and were not heard, count as not asked. Those in its scope are unheard all the same.
     pub(super) parts_not_awaited: Vec<usize>,
     pub(super) complete: bool,
+    /// Whether it is a monitor's check that has requested no witnesses.
+    pub(super) is_quiet: bool,
     pub(super) direct_path: DirectPath,
     pub(super) waited_for: WaitedFor,
     /// Whether the querier was frozen in the sweep, or ended it early.
@@ -55,10 +57,7 @@ pub struct Collected {
     pub(super) proofs: Vec<Proof>,
     pub(super) suspected_relays: Vec<String>,
     pub(super) suspected_forgers: Vec<String>,
-    /// The weight of the receipts and witnesses that never came, and whether that is more than usual.
-    pub lacking: u32,
-    pub is_poor: bool,
-    pub gaps: super::Gaps,
+    pub(super) obstacle: Option<Obstacle>,
 }
 
 #[derive(Clone)]
@@ -73,6 +72,7 @@ pub struct Asked {
     pub scope: Arc<Scope>,
     /// The hosts that claimed a match which their labels rule out. They count as failed.
     pub impostors: Vec<AgentId>,
+    pub named: Option<Named>,
 }
 
 /// A query's two sketches, which share one rank key, and the witnesses that came for them.
@@ -122,15 +122,14 @@ impl Collected {
             is_registry_incomplete: false,
             parts_not_awaited: Vec::new(),
             complete: false,
+            is_quiet: false,
             direct_path: DirectPath::default(),
             waited_for: WaitedFor::default(),
             was_interrupted: false,
             proofs: Vec::new(),
             suspected_relays: Vec::new(),
             suspected_forgers: Vec::new(),
-            lacking: 0,
-            is_poor: false,
-            gaps: Default::default(),
+            obstacle: None,
         }
     }
 
@@ -144,14 +143,16 @@ impl Collected {
         self.asked.query.answer_id(self.caller)
     }
 
-    /// Whether so many receipts are missing that the answer cannot be verified, and the same for witnesses.
-    pub(super) fn spoilers(&self) -> (bool, bool) {
+    /// Whether so many receipts or witnesses are missing that the answer cannot be verified.
+    pub(super) fn is_spoiled(&self, not_awaited: u32) -> bool {
         let (fleet, topology) = (self.receipts.counts(), &self.receipts.topology);
         let tolerated =
             topology.registry.settings.tolerance() * f64::from(fleet.heard + fleet.unheard);
         let are_withheld = self.sampled.withheld().len() * 10 > self.sampled.matches.iter().count();
         let bypassed = if self.direct_path.left_out > 0 { self.direct_path.heard } else { 0 };
-        (f64::from(fleet.unheard + bypassed) > tolerated, !self.complete || are_withheld)
+        f64::from(fleet.unheard - not_awaited + bypassed) > tolerated
+            || !self.complete
+            || are_withheld
     }
 
     /// The counts of heard and unheard hosts, and the heard hosts on which the question failed.
@@ -182,6 +183,10 @@ impl Collected {
         let [asked_at, answered_at] = self.asked.times.map(rfc_3339);
         let is_grouped = self.asked.options.group_by.is_some();
         let ruled_out = hosts.unknown().filter(|&it| is_grouped && !is_in_scope(it)).collect();
+        let groups = self.asked.named.as_ref().map(|Named { slot, texts }| {
+            let fingerprint = |agent| receipts.fingerprint(agent, *slot).unwrap_or_default();
+            Grouping::of_fingerprints(hosts.matched.iter().map(fingerprint), texts).to_saved()
+        });
         let mut statement = Statement {
             version: Statement::VERSION,
             id: query.answer_id(self.caller),
@@ -201,6 +206,7 @@ impl Collected {
             complete: self.complete,
             coverage: self.coverage(&hosts, &scope, [&silent, &off]),
             hosts,
+            groups,
             rank_key: self.sampled.matches.key,
             cutoff: self.sampled.matches.cutoff(),
             complement_cutoff: self.sampled.complement.cutoff(),
@@ -216,7 +222,11 @@ impl Collected {
             proofs: std::mem::take(&mut self.proofs),
             suspected_relays: std::mem::take(&mut self.suspected_relays),
             suspected_forgers: std::mem::take(&mut self.suspected_forgers),
+            obstacle: self.obstacle,
         };
+        if self.is_quiet {
+            return statement.conclude_unsigned(registry, &topology.members);
+        }
         (statement.witnesses, statement.not_awaited) = self.testimony(&statement);
         statement.conclude(registry, &topology.members, &topology.key)
     }
@@ -230,13 +240,14 @@ impl Collected {
         let (mut witnesses, mut not_awaited) = (Vec::new(), Vec::new());
         for (agent, _) in statement.sampled(&topology.members) {
             match held.get(&agent) {
-                Some(&&(witness, Opening { salt, verdict, value })) => {
+                Some(&&(witness, Opening { salt, verdict, fingerprint })) => {
                     witnesses.push(OpenedWitness {
                         host: topology.registry.agents[agent.index()].host.clone(),
                         agent,
                         verdict,
                         salt,
-                        value: statement.group_by.is_some().then_some(value),
+                        value: None,
+                        fingerprint: statement.group_by.is_some().then_some(fingerprint),
                         signature: witness.signature,
                     })
                 }

@@ -33,8 +33,16 @@ fn collected(expression: &str) -> Collected {
     let [matches, complement] =
         [Sketch::MATCHES, Sketch::NON_MATCHES].map(|it| Sketch::new(Bytes([3; 16]), it));
     let (expression, options) = (expression.into(), AskOptions::default());
-    let asked =
-        Asked { expression, options, times: [0; 2], query, index: 0, scope, impostors: Vec::new() };
+    let asked = Asked {
+        expression,
+        options,
+        times: [0; 2],
+        query,
+        index: 0,
+        scope,
+        impostors: Vec::new(),
+        named: None,
+    };
     let sampled = Sampled { matches, complement, witnesses, not_awaited: BTreeSet::new() };
     let collected = Collected::new(asked, sampled, receipts.into(), EarlierMatches::default());
     Collected { complete: true, parts_not_awaited: vec![1, 2, 3], ..collected }
@@ -85,7 +93,8 @@ fn a_store_in_scope_that_was_not_heard_has_a_group_of_its_own() {
     (collected.asked.options.group_by, collected.parts_not_awaited) =
         (Some("store".into()), vec![]);
     let (Answer { groups, unheard_groups, .. }, _) = collected.conclude();
-    let rows = |it: Vec<Group>| Vec::from_iter(it.into_iter().map(|it| (it.value, it.interval)));
+    let rows =
+        |it: Vec<Group>| Vec::from_iter(it.into_iter().map(|it| (it.shown.value, it.interval)));
     assert_eq!(rows(groups.unwrap()), [("s0".into(), [10, 10])]);
     assert_eq!(rows(unheard_groups), [("s1".into(), [0, 100])]);
 }

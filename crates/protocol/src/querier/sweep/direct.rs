@@ -14,7 +14,9 @@ use rand::{Rng, RngExt, seq::SliceRandom};
 use tallyproof_registry::AgentId;
 use tallyproof_sketch::{DirectPath, Sketch, Witness};
 
-use super::{Flow, OpenQuery, OpenSweep, Presence, Receipts, Strain, receipts::Opened};
+use super::{
+    Flow, OpenQuery, OpenSweep, Presence, Receipts, closing::Terms, flow::Phase, receipts::Opened,
+};
 use crate::{
     Outbox, Time,
     querier::{Topology, paths::Paths, topology::Place},
@@ -29,17 +31,12 @@ use crate::{
 /// This long after its last flow has started, a sweep asks for all that is missing, whatever relays do.
 const AT_THE_LATEST: Duration = Duration::from_secs(1);
 
-/// A host is given up this long after its reply was due, which is time for about three tries.
-const TRIES: Duration = Duration::from_millis(320);
-
-/// Stolen agents cannot make a store seem further away than this.
-const LONGEST_TRIP: Duration = Duration::from_millis(900);
-
 /// So many hosts that have been heard are asked too, to show whether the path works.
 const CANARIES: usize = 100;
 const FEWEST_CANARIES: usize = 5;
 
-/// The most hosts of a sweep that are asked here only because their witnesses are overdue.
+/// The most hosts of a sweep that are asked here only because their witnesses are overdue, and
+/// the most because they are far away.
 const MAX_OVERDUE: usize = Sketch::MATCHES + Sketch::NON_MATCHES;
 
 pub struct Direct {
@@ -47,13 +44,18 @@ pub struct Direct {
     bound: usize,
     /// How many more may be asked while the relays could still bring them.
     early: usize,
-    overdue_witnesses: usize,
+    /// In near stores and in far ones, so that neither can use up the room of the other.
+    more_witnesses: [usize; 2],
     latest_at: Time,
     /// By part, its unheard hosts that have a path, once that has been looked up.
     reachable: Vec<Option<Seats>>,
     asked: BTreeMap<usize, Asked>,
     /// The parts that an answer must still wait for, as of the last tick.
     awaited: Vec<usize>,
+    /// Those of them whose hosts have yet to have their first tries.
+    untried: Vec<usize>,
+    /// Those that it had to until that tick, and that still lack a host.
+    given_up: Vec<usize>,
     /// How many hosts of each part the bound has left unasked.
     left_out: Vec<(usize, usize)>,
     canaries: Option<Canaries>,
@@ -76,11 +78,11 @@ struct Asked {
 }
 
 #[derive(Default)]
-struct Chore {
+pub(super) struct Chore {
     seats: Seats,
-    job: Option<Job>,
+    pub job: Option<Job>,
     rounds: u8,
-    order_at: Time,
+    pub order_at: Time,
 }
 
 struct Canaries {
@@ -90,17 +92,17 @@ struct Canaries {
 }
 
 impl Direct {
-    pub fn new(started_at: Time, spread: Duration, receipts: &Receipts) -> Self {
-        let tolerance = receipts.topology.registry.settings.into();
-        let bound = receipts.counts().most_tolerated(tolerance) as usize;
+    pub fn new(all_started_at: Time, bound: usize, parts: usize) -> Self {
         Self {
             bound,
             early: (bound / 4).max(bound.min(usize::from(u8::MAX))),
-            overdue_witnesses: 0,
-            latest_at: started_at + spread + AT_THE_LATEST,
-            reachable: vec![None; receipts.topology.parts.len()],
+            more_witnesses: [0; 2],
+            latest_at: all_started_at + AT_THE_LATEST,
+            reachable: vec![None; parts],
             asked: BTreeMap::new(),
             awaited: Vec::new(),
+            untried: Vec::new(),
+            given_up: Vec::new(),
             left_out: Vec::new(),
             canaries: None,
         }
@@ -108,6 +110,10 @@ impl Direct {
 
     pub fn holds_up(&self, query: &OpenQuery) -> bool {
         self.awaited.iter().any(|&part| query.waits_for(part))
+    }
+
+    pub fn has_just_given_up(&self, query: &OpenQuery) -> bool {
+        self.given_up.iter().any(|&part| query.waits_for(part))
     }
 
     /// Whether each host that it could ask has had its tries, or else too many were missing for a verified
@@ -119,7 +125,8 @@ impl Direct {
                 (receipts.counts(), receipts.topology.registry.settings.into());
             counts.unheard + self.heard(receipts) > counts.most_tolerated(tolerance)
         };
-        !self.holds_up(query) && (self.left_out(query) == 0 || are_too_many())
+        !self.untried.iter().any(|&part| query.waits_for(part))
+            && (self.left_out(query) == 0 || are_too_many())
     }
 
     fn heard(&self, receipts: &Receipts) -> u32 {
@@ -157,7 +164,8 @@ impl Direct {
         })
     }
 
-    /// Until hosts have said how far away they are, the `flow`'s round trip stands in.
+    /// Until hosts have said how far away they are, the `flow`'s round trip stands in. That also bounds
+    /// what they say, which they may have measured in a queue.
     fn part(
         &mut self,
         (part, flow): (usize, &Flow),
@@ -171,8 +179,8 @@ impl Direct {
             method: topology.method(part),
             round_trip: paths
                 .round_trip(topology.agents(part, topology.parts[part].seats))
-                .unwrap_or(flow.round_trip)
-                .min(LONGEST_TRIP),
+                .unwrap_or(flow.outlook.trip)
+                .min(flow.outlook.trip + TUNING.queueing),
             asked_at: Time::default(),
             heard_at: Time::default(),
             has_had_its_tries: false,
@@ -181,28 +189,41 @@ impl Direct {
     }
 }
 
-impl Asked {
-    fn link(&mut self, (part, seats): (usize, Seats), topology: &Topology, paths: &Paths) {
-        for (seat, agent) in seats.iter().zip(topology.agents(part, seats)) {
-            if let Some((contact, key)) = paths.contact(agent).zip(topology.direct_key(agent)) {
-                self.links.add(seat, agent, contact, key);
-            }
+pub(super) fn link(
+    links: &mut Part,
+    (part, seats): (usize, Seats),
+    topology: &Topology,
+    paths: &Paths,
+) {
+    for (seat, agent) in seats.iter().zip(topology.agents(part, seats)) {
+        if let Some((contact, key)) = paths.contact(agent).zip(topology.direct_key(agent)) {
+            links.add(seat, agent, contact, key);
         }
     }
+}
 
-    fn tried_at(&self) -> Time {
-        self.asked_at + self.round_trip + TRIES
+impl Asked {
+    /// Whether its hosts are enough to be worth the time that collectors take.
+    fn has_many(&self) -> bool {
+        self.receipts.seats.len() > 2 * TUNING.few_hosts
     }
 
-    /// Each reply shows that more may come, but only the first tries outlast `last_moment`.
-    fn waits_until(&self, last_moment: Time) -> Time {
-        (self.heard_at + self.round_trip + TRIES).min(last_moment).max(self.tried_at())
+    /// When the first tries at its hosts are over, and when all are. Relays may never have asked
+    /// them, so they get the short patience from here. Each reply shows that more may come, but only the first
+    /// tries outlast the last moment.
+    fn waits_until(&self, terms: Terms) -> (Time, Time) {
+        let tries = (terms.patience + TUNING.shortest_pause)
+            .clamp(TUNING.longest_pause, TUNING.short_patience + TUNING.shortest_pause);
+        // Many hosts may have to do without their collectors.
+        let tries = tries * if self.has_many() { 2 } else { 1 };
+        let tried_at = self.asked_at + self.round_trip + tries;
+        (tried_at, (self.heard_at + tries).min(terms.last_moment).max(tried_at))
     }
 }
 
 impl Chore {
     /// Gives the job its work anew at each pause, as orders would, and lets it ask.
-    fn run(&mut self, task: impl FnOnce(u8) -> Task, cx: &mut Context<'_>, out: &mut Outbox) {
+    pub fn run(&mut self, task: impl FnOnce(u8) -> Task, cx: &mut Context<'_>, out: &mut Outbox) {
         if self.order_at <= cx.now {
             let task = task(self.rounds);
             let job = self.job.get_or_insert_with(|| Job::new(&task, cx));
@@ -237,12 +258,21 @@ impl OpenSweep {
         }
         let (receipts, topology) = (&*self.receipts, &*self.receipts.topology);
         for (&part, asked) in &mut self.direct.asked {
-            let (id, method) = (topology.parts[part].id, asked.method);
+            let id = topology.parts[part].id;
+            let method = match asked.method {
+                Method::OverLan if !asked.has_many() => Method::Folded,
+                method => method,
+            };
             let expected = asked.receipts.seats - receipts.seats(part, Presence::Heard);
-            if !expected.is_empty() && now < asked.waits_until(self.last_moment) {
+            let had_them = std::mem::replace(&mut asked.has_had_its_tries, false);
+            let (tried_at, until) = asked.waits_until(self.terms);
+            asked.has_had_its_tries = until <= now;
+            if !expected.is_empty() && !asked.has_had_its_tries {
                 self.direct.awaited.push(part);
+                self.direct.untried.extend((now < tried_at).then_some(part));
+            } else if !expected.is_empty() && !had_them {
+                self.direct.given_up.push(part);
             }
-            asked.has_had_its_tries = asked.tried_at() <= now;
             let budget = paths.budgets.entry(id.store).or_default();
             let cx = &mut context(now, &self.signed, &mut asked.links, budget);
             let task = |round, work| Task {
@@ -258,8 +288,12 @@ impl OpenSweep {
                 asked.receipts.run(|round| task(round, work), cx, out);
             }
             let seats = asked.witnesses.seats;
-            let mut owed =
-                self.flows[part].witnesses.iter().filter(|it| seats.contains(*it.0)).peekable();
+            let mut owed = self.flows[part]
+                .testimony
+                .owed
+                .iter()
+                .filter(|it| seats.contains(*it.0))
+                .peekable();
             if owed.peek().is_some() {
                 let requests = owed.map(|(&seat, &it)| {
                     (seat, receipts.witness_request(&self.signed, (part, seat), it))
@@ -276,21 +310,41 @@ impl OpenSweep {
     /// Hosts are asked once their relays have gone quiet, while that costs little of the bound. The rest
     /// are asked when the relays are given up, or at the latest time.
     fn choose_hosts(&mut self, now: Time, paths: &Paths, rng: &mut impl Rng) {
+        let is_lagging = self.is_lagging();
         let (direct, receipts) = (&mut self.direct, &*self.receipts);
         let topology = &*receipts.topology;
-        let is_final = direct.latest_at <= now || self.awaited.is_empty();
+        let is_final = direct.latest_at <= now
+            || self.awaited.iter().all(|&it| {
+                !receipts.bypassed[it].is_empty()
+                    && (self.flows[it].expected - receipts.bypassed[it]).is_empty()
+            });
+        // While many parts lack hosts, their relays are most likely still bringing them.
+        let has_room = !self.survey.lacks_many_receipts();
         let (mut due, mut in_use) = (Vec::new(), 0);
-        for (part, flow) in self.flows.iter_mut().enumerate() {
+        for (part, flow) in self.flows.iter().enumerate() {
             let unheard = receipts.seats(part, Presence::Unheard);
             let asked = direct.asked.get(&part).map(|it| it.receipts.seats).unwrap_or_default();
             in_use += (asked & (unheard | receipts.bypassed[part])).len();
+            // Many hosts cost more to ask for again, so they wait for the other relays.
+            let is_quiet = match flow.expected.len() > TUNING.few_hosts {
+                _ if flow.expected.is_empty() => flow.is_overdue(now),
+                true => {
+                    has_room && flow.is_contested(now) && flow.news_at + flow.outlook.trip <= now
+                }
+                false if self.terms.patience <= TUNING.short_patience => {
+                    let was_retried = flow.news_at + TUNING.queueing <= now;
+                    flow.heard > 0 && flow.is_overdue(now) && (has_room || was_retried)
+                }
+                false if flow.outlook.is_far => flow.heard > 0,
+                // Where hosts are often slow, most come by themselves.
+                false => has_room && matches!(flow.phase, Phase::Stragglers { .. }),
+            };
             let is_needed = is_final || self.awaited.binary_search(&part).is_err();
-            if !(unheard - asked).is_empty() && (is_needed || flow.is_quiet(now, unheard.len())) {
+            if !(unheard - asked).is_empty() && (is_needed || is_quiet) {
                 let has_path = |&seat: &u8| paths.contact(topology.host(part, seat).0).is_some();
                 let reachable = direct.reachable[part]
                     .get_or_insert_with(|| unheard.iter().filter(has_path).collect());
                 let seats = (*reachable & unheard) - asked;
-                flow.is_asked_directly = seats.is_empty();
                 due.extend((!seats.is_empty()).then_some((part, seats, is_needed)));
             }
         }
@@ -305,14 +359,14 @@ impl OpenSweep {
         }
         let fits = fit(&due);
         // More asking would only add to the load that has made so many hosts late.
-        let is_strained = self.strain > Strain::None || self.heard == 0;
+        let is_strained = is_lagging || self.heard == 0;
         if !fits {
             // No relay can tell whom it may still hide. Hosts that relays have cut off before go first.
             due.shuffle(rng);
             due.sort_by_key(|&(part, seats, _)| (seats & receipts.cut_off[part]).is_empty());
             room = if is_final && !is_strained { room } else { 0 };
         }
-        (direct.awaited, direct.left_out) = (Vec::new(), Vec::new());
+        (direct.awaited, direct.untried, direct.given_up, direct.left_out) = Default::default();
         for (part, seats, is_needed) in due {
             let is_early = !is_needed && !is_strained && seats.len() <= direct.early;
             let taken: Seats =
@@ -321,11 +375,14 @@ impl OpenSweep {
             direct.early -= if is_early { taken.len() } else { 0 };
             if taken != seats {
                 direct.left_out.push((part, (seats - taken).len()));
-                direct.awaited.extend((!is_final).then_some(part));
+                if !is_final {
+                    direct.awaited.push(part);
+                    direct.untried.push(part);
+                }
             }
             if !taken.is_empty() {
                 let asked = direct.part((part, &self.flows[part]), topology, paths);
-                asked.link((part, taken), topology, paths);
+                link(&mut asked.links, (part, taken), topology, paths);
                 // A job makes its plan once.
                 asked.receipts = Chore { seats: asked.receipts.seats | taken, ..Chore::default() };
                 asked.asked_at = now;
@@ -333,22 +390,29 @@ impl OpenSweep {
         }
     }
 
-    /// A host that only this path has brought testifies over it too. So does one whose witness is long overdue.
+    /// A host that only this path has brought testifies over it too. So does one whose witness is long
+    /// overdue, and one so far away that it has no time for a second trip.
     fn choose_witnesses(&mut self, now: Time, paths: &Paths) {
+        let is_lagging = self.is_lagging();
         let (direct, topology) = (&mut self.direct, &*self.receipts.topology);
-        for (part, flow) in self.flows.iter().enumerate().filter(|it| !it.1.witnesses.is_empty()) {
+        for (part, flow) in
+            self.flows.iter().enumerate().filter(|it| !it.1.testimony.owed.is_empty())
+        {
             let asked = direct.asked.get(&part).map(|it| it.witnesses.seats).unwrap_or_default();
-            let owed = flow.witnesses.keys().copied().collect::<Seats>() - asked;
-            let is_overdue = self.strain == Strain::None && flow.are_witnesses_overdue(now);
+            let owed = flow.testimony.seats() - asked;
+            let overdue_at =
+                flow.testimony.requested_at + flow.outlook.trip + TUNING.short_patience;
+            let is_overdue = !is_lagging && (flow.outlook.is_far || overdue_at <= now);
             let has_path = |&seat: &u8| paths.contact(topology.host(part, seat).0).is_some();
-            let room = if is_overdue { MAX_OVERDUE - direct.overdue_witnesses } else { 0 };
+            let taken = &mut direct.more_witnesses[usize::from(flow.outlook.is_far)];
+            let room = if is_overdue { MAX_OVERDUE - *taken } else { 0 };
             let bypassed = self.receipts.bypassed[part];
             let overdue: Seats = (owed - bypassed).iter().filter(has_path).take(room).collect();
-            direct.overdue_witnesses += overdue.len();
+            *taken += overdue.len();
             let seats = overdue | (owed & bypassed);
             if !seats.is_empty() {
                 let asked = direct.part((part, flow), topology, paths);
-                asked.link((part, seats), topology, paths);
+                link(&mut asked.links, (part, seats), topology, paths);
                 asked.witnesses.seats |= seats;
                 asked.witnesses.order_at = now;
             }
@@ -381,8 +445,9 @@ impl OpenSweep {
                 hosts.push(agent);
             }
         }
-        let due_at =
-            now + paths.round_trip(hosts.iter().copied()).unwrap_or(self.median_trip) + TRIES / 2;
+        let due_at = now
+            + paths.round_trip(hosts.iter().copied()).unwrap_or(self.median_trip)
+            + TUNING.longest_pause;
         Canaries { sent: hosts.len(), unanswered: hosts.into_iter().collect(), due_at }
     }
 
@@ -404,11 +469,17 @@ impl OpenSweep {
             paths.note(agent, true);
             self.direct.reachable[part as usize] = None;
         }
+        if let FromAgent::Text { .. } = reply {
+            return self.take_direct_text(now, (part as usize, seat), reply, paths);
+        }
         let (part, asked) = (part as usize, self.direct.asked.get_mut(&(part as usize))?);
         let is_witness = matches!(reply, FromAgent::Witness { .. });
         let chore = if is_witness { &mut asked.witnesses } else { &mut asked.receipts };
         chore.seats.contains(seat).then_some(())?;
         let budget = paths.budgets.entry(topology.parts[part].id.store).or_default();
+        if let Some((_, Some(echo))) = reply.answers() {
+            budget.take_echo(now, (topology.parts[part].id, seat), echo);
+        }
         let cx = &mut context(now, &self.signed, &mut asked.links, budget);
         chore.job.iter_mut().for_each(|job| job.take_reply(seat, reply, cx));
         match reply {
@@ -428,7 +499,7 @@ impl OpenSweep {
                 let witness = witness.check(&query.digest, &topology.registry.agent_key(agent)?)?;
                 query
                     .insert(now, witness, &topology)
-                    .then(|| self.flows[part].strike_off(seat, index.into()))
+                    .map(|_| self.flows[part].testimony.strike_off(seat, index.into()))
             }
             _ => None,
         }
@@ -447,7 +518,9 @@ impl OpenSweep {
         (!(aggregate.seats() - heard).is_empty()).then_some(())?;
         let Some(mut new) = Opened::new(&self.receipts, &self.signed, (part, heard), aggregate)
         else {
-            asked.method = Method::Singly;
+            if std::mem::replace(&mut asked.method, Method::Singly) != Method::Singly {
+                (asked.asked_at, asked.receipts.order_at) = (now, now + TUNING.shortest_pause);
+            }
             return None;
         };
         asked.heard_at = now;
@@ -479,7 +552,7 @@ impl OpenSweep {
 }
 
 /// The querier reads the hosts' replies itself, so its jobs sign no reports.
-fn context<'a>(
+pub(super) fn context<'a>(
     now: Time,
     sweep: &'a SignedSweep,
     part: &'a mut Part,

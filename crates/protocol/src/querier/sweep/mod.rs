@@ -4,44 +4,61 @@
 //! that are due, and repeats the orders of the flows that lack something. A query is ready once no flow
 //! in its scope is worth waiting for, and it has its witnesses.
 
+mod carriers;
+mod closing;
 mod direct;
 mod flow;
+mod lag;
+mod load;
+mod low_ranks;
+mod opening;
 mod orders;
 mod query;
+mod quiet;
 mod receipts;
 mod replies;
 mod reports;
-mod strain;
-mod waits;
+mod resuming;
+mod routes;
+mod survey;
+mod testimony;
+mod texts;
 
 use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet, HashSet},
-    ops::Range,
-    sync::Arc,
+    collections::{BTreeSet, HashSet},
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
 use rand::{CryptoRng, RngExt};
 use tallyproof_registry::{AgentId, RelayId, StoreId};
-use tallyproof_sketch::Serial;
+use tallyproof_sketch::{HostCounts, Serial};
 
 use self::{
+    closing::Terms,
     direct::Direct,
-    flow::Flow,
-    orders::{Orders, ROUTES_TO_RELAY},
-    replies::Arrival,
+    flow::{Flow, Outlook},
+    lag::Lag,
+    opening::Arrivals,
     reports::Reports,
-    strain::{LateReplies, SpareCopies},
+    routes::Orders,
+    survey::{ROUTES_TO_RELAY, Survey},
+    texts::Texts,
 };
 pub use self::{
-    flow::next_round_trip,
+    load::Busy,
     query::OpenQuery,
     receipts::{Absences, Presence, Presences, Receipts},
-    strain::Strain,
+    testimony::CHECKED_HOSTS,
+    texts::Named,
 };
 use super::{
-    Cores, Topology, fleet_state::FleetState, late::Listener, pings::weigh, queue::Request,
+    Cores, Topology,
+    fleet_state::FleetState,
+    late::Listener,
+    overload::Stage,
+    pace::{MODEST_WIDTH, Size},
+    queue::{Request, weight},
 };
 use crate::{
     Outbox, Time,
@@ -52,19 +69,13 @@ use crate::{
 /// Orders that fall due within this time leave together, and share datagrams.
 const TICK: Duration = Duration::from_millis(8);
 
-/// One store's late hosts count as at most this share of the fleet, so that it slows no other.
-const STORE_WEIGHT: f64 = 0.0005;
+/// Each tick goes through every flow and query. So a sweep's are longer by one [`TICK`] for every so many
+/// parts, and by up to two more with many queries.
+const PARTS_PER_TICK: usize = 5000;
 
-/// This many stores cannot hold up the next sweep, unless they are most of the fleet.
-const FEW_STORES: usize = 4;
-
-/// While a sweep is stalled, one silent part in this many is still repeated, and at least this many parts.
-const PARTS_PER_SCOUT: usize = 15;
-const LEAST_SCOUTS: usize = 8;
-
-/// Up to one part in this many can be silent, and still be repeated often and over every route. More
-/// share that many repeats.
-const PARTS_PER_RESCUE: usize = 10;
+/// A sweep of more than [`MODEST_WIDTH`] queries chooses witnesses only this often, so that a part's
+/// share more orders and reports.
+const WIDE_REQUESTS_EVERY: Duration = Duration::from_millis(32);
 
 /// A sweep asks this many very slow hosts for their witnesses ahead of their receipts, at most.
 const MAX_ASKED_AHEAD: usize = 128;
@@ -78,70 +89,52 @@ pub struct OpenSweep {
     /// The senders and MACs of the datagrams that have been taken, so that their copies are dropped
     /// cheaply. A copy is not authenticated, so it counts only for the relay that sent the first.
     pub seen: HashSet<(RelayId, Mac)>,
-    pub spare_copies: SpareCopies,
-    /// Whether it was late while the querier's own link was full. Another querier may then do better.
-    pub is_choked: bool,
-    /// By part.
-    arrivals: BTreeMap<usize, Vec<Arrival>>,
+    arrivals: Arrivals,
     pub reports: Reports,
     pub direct: Direct,
+    texts: Texts,
     /// One for each answered query whose late record is still open.
     pub listeners: Vec<Listener>,
     /// By part.
     flows: Vec<Flow>,
-    /// The parts that some query could still have to wait for.
-    awaited: Vec<usize>,
-    /// The parts that may have more orders to send. News puts a part back on both these lists.
-    lacking: Vec<usize>,
-    /// The parts that lack a host which should be running.
+    /// The parts that lack some host, and that some query could still wait for.
     short: Vec<usize>,
+    /// Those that a query with the usual patience still waits for.
+    awaited: Vec<usize>,
+    /// The parts that may have more orders to send. News puts a part back on this list and on `short`.
+    lacking: Vec<usize>,
+    survey: Survey,
+    lag: Lag,
     asked_ahead: usize,
-    /// The time over which the flows start, and how long it takes those that lack something to be
-    /// repeated once each.
+    /// The time over which the flows start.
     pub spread: Duration,
-    repeat_turn: Duration,
     /// The median part's usual round trip.
     pub median_trip: Duration,
-    /// Whether three in four of the parts are silent, and so are the scouts. The fleet is then dark or has fallen
-    /// behind, and repeats for the other silent parts would be useless or worse.
-    is_stalled: bool,
-    /// How often a silent part is repeated over every route, unless too many are silent for that.
-    silent_pause: Option<Duration>,
-    /// The same for the parts that have brought none of their witnesses.
-    mute_pause: Option<Duration>,
-    /// How many hosts have been heard.
+    /// How many hosts may be unheard in a verified answer, and how many have been heard.
+    tolerated: usize,
     heard: usize,
     /// When the median part should have brought its receipts and witnesses. A query waits no longer
     /// than that for a store outside its scope.
     usually_done_at: Time,
-    /// The latest of the queries' own.
-    last_moment: Time,
+    /// The usual patience, unless every query has less, with the latest of the queries' own times.
+    terms: Terms,
     orders: Orders,
+    /// When the oldest reply came that the successor may lack.
+    pub uncopied_since: Option<Time>,
+    tick: Duration,
     tick_at: Time,
+    /// As of this tick, for those who follow its progress.
+    pub counts: OnceLock<HostCounts>,
+    requests_at: Time,
     /// Whether the fleet's state has been told who was heard.
     pub is_accounted: bool,
-    /// Whether the pace has been told if the fleet was behind, and whether it was.
-    pub has_shown_queue: bool,
-    /// How many receipts and witnesses it lacks, while it is late and a poor answer is coming.
-    pub shortfall: Option<u32>,
-    /// Whether that is many, and how many whole stores it may have lost with a top relay.
-    pub is_poor: bool,
-    pub lost_stores: usize,
-    pub was_behind: bool,
-    /// Whether an earlier sweep has measured the round trips, so that a long link is no queue.
-    pub knows_trips: bool,
-    late_replies: LateReplies,
-    pub strain: Strain,
-    /// Whether any answer has lacked too much to be verified.
+    /// The most queries that have been open at once while this sweep had any, its own included.
+    pub company: usize,
+    /// Whether any of its answers has lacked too much to be verified.
     is_spoiled: bool,
-    /// The same, for a caller who was in no hurry.
-    has_failed: bool,
-    /// Whether hosts that are running were too late, which mere silence does not show.
-    is_swamped: bool,
-    /// Whether the fleet was still working off earlier sweeps, which its own load does not show.
-    pub meets_backlog: bool,
-    /// The most work that has been in flight while it was, its own included.
-    pub load: f64,
+    /// Whether late replies alone were the cause.
+    was_too_late: bool,
+    pub busy: Busy,
     /// Whether its queries were told to answer at once, or the querier was frozen. Neither is the fleet's doing.
     pub is_cut_short: bool,
 }
@@ -150,7 +143,7 @@ impl OpenSweep {
     pub fn new(
         now: Time,
         (serial, open_behind, requests): (Serial, u8, Vec<Request>),
-        (topology, late_by): (Arc<Topology>, Duration),
+        topology: Arc<Topology>,
         fleet: &FleetState,
         rng: &mut impl CryptoRng,
     ) -> Self {
@@ -166,58 +159,87 @@ impl OpenSweep {
             moved: fleet.moved_stores(&topology.registry, serial.number),
             ..Sweep::new(serial, version, nonce, contents, &key.question_secret())
         };
-        let signed = sweep.sign(key);
-        let last_moment = requests.iter().map(Request::last_moment).max().unwrap_or(now);
-        let open = |(index, request)| OpenQuery::new(request, index, &signed, &topology, rng);
+        Self::of(now, (sweep.sign(key), requests), topology, fleet, rng)
+    }
+
+    pub fn of(
+        now: Time,
+        (signed, requests): (SignedSweep, Vec<Request>),
+        topology: Arc<Topology>,
+        fleet: &FleetState,
+        rng: &mut impl CryptoRng,
+    ) -> Self {
+        let unix_ms = requests.first().map_or(0, |it| it.unix_ms_at(now));
+        let terms = Terms {
+            patience: fleet.patience(now).min(
+                requests
+                    .iter()
+                    .map(|it| it.prompt.options.patience.unwrap_or(Duration::MAX))
+                    .max()
+                    .unwrap_or(Duration::MAX),
+            ),
+            last_moment: requests.iter().map(Request::last_moment).max().unwrap_or(now),
+            deadline: requests.iter().map(|it| it.deadline).max().unwrap_or(now),
+        };
+        let weight = weight(requests.iter().map(Request::is_quiet));
+        let first_deadline = requests.iter().map(|it| it.deadline).min().unwrap_or(now);
+        let mut grouped = 0;
+        let open = |(index, request): (usize, Request)| {
+            let query = OpenQuery::new(request, (index, grouped), &signed, &topology, rng);
+            grouped += query.groups.iter().len();
+            query
+        };
         let queries = requests.into_iter().enumerate().map(open).collect();
         let receipts = Receipts::new(Arc::clone(&topology), &fleet.absences)
             .with_runs(Arc::clone(&fleet.runs.with_leave));
-        let spread = fleet.pace.spread(topology.hosts.len(), signed.sweep.queries());
+        let spread = fleet.limits.spread(topology.hosts.len(), weight);
         // A sweep that starts late makes that up, so that its last flow has the time that it needs.
-        let spread = spread.saturating_sub(late_by).max(spread / 2);
-        let (flows, median_trip) = plan_flows((now, spread), &receipts, fleet, rng);
+        let spread =
+            spread.min((first_deadline - now).saturating_sub(TUNING.flow_time).max(spread / 2));
+        let (counts, settings) = (receipts.counts(), topology.registry.settings);
+        let tolerated = (settings.tolerance() * f64::from(counts.unheard)) as usize;
+        let (flows, median_trip) = plan_flows(now, spread, &receipts, fleet, rng);
+        let work = flows.len() * (8 + signed.sweep.queries()) / 9;
+        let tick = TICK * (1 + work / PARTS_PER_TICK).min(3 + flows.len() / PARTS_PER_TICK) as u32;
         Self {
             signed,
             started_at: now,
             unix_ms,
-            direct: Direct::new(now, spread, &receipts),
+            direct: Direct::new(
+                now + spread,
+                counts.most_tolerated(settings.into()) as usize,
+                flows.len(),
+            ),
+            texts: Texts::default(),
             listeners: Vec::new(),
             receipts: Arc::new(receipts),
             queries,
             seen: HashSet::new(),
-            spare_copies: SpareCopies::default(),
-            is_choked: false,
-            arrivals: BTreeMap::new(),
+            arrivals: Arrivals::default(),
             reports: Reports::new(&topology.registry),
             awaited: (0..flows.len()).collect(),
             lacking: (0..flows.len()).collect(),
             short: (0..flows.len()).collect(),
             asked_ahead: 0,
             spread,
-            repeat_turn: Duration::ZERO,
+            survey: Survey::default(),
+            lag: Lag::default(),
             median_trip,
-            is_stalled: false,
-            silent_pause: None,
-            mute_pause: None,
+            tolerated,
             heard: 0,
-            usually_done_at: now + spread + median_trip * 5 / 2,
-            last_moment,
+            usually_done_at: now + spread + median_trip * 9 / 4,
+            terms,
             orders: Orders::default(),
+            uncopied_since: None,
+            tick,
             tick_at: now,
+            counts: OnceLock::new(),
+            requests_at: now,
             is_accounted: false,
-            has_shown_queue: false,
-            shortfall: None,
-            is_poor: false,
-            lost_stores: 0,
-            was_behind: false,
-            knows_trips: flows.iter().any(|it| !it.is_guess),
-            late_replies: LateReplies::default(),
-            strain: Strain::None,
+            company: 0,
             is_spoiled: false,
-            has_failed: false,
-            is_swamped: false,
-            meets_backlog: false,
-            load: 0.0,
+            was_too_late: false,
+            busy: Busy::Fleet,
             is_cut_short: false,
             flows,
         }
@@ -226,80 +248,103 @@ impl OpenSweep {
     pub fn tick(
         &mut self,
         now: Time,
-        (fleet, others): (&FleetState, &[Self]),
-        (rng, cores): (&mut impl CryptoRng, &Cores),
+        fleet: &FleetState,
+        rng: &mut impl CryptoRng,
+        cores: &Cores,
         out: &mut Outbox,
     ) {
         let topology = Arc::clone(&self.receipts.topology);
-        // If nobody at all is heard for long, it may be the querier's own link that is out.
-        if self.heard == 0 {
-            let half = TUNING.longest_outage / 2;
-            let until = self.started_at + (now - self.started_at).saturating_sub(half).min(half);
-            self.flows.iter_mut().for_each(|flow| flow.excuse_until(until));
+        let survey = Survey::new(now, &self.flows, self.signed.sweep.serial.number);
+        // Only the scouts were repeated, so the silence of the others has said little so far.
+        if std::mem::replace(&mut self.survey, survey).is_stalled && !survey.is_stalled {
+            (0..self.flows.len()).for_each(|part| self.wait_anew(now, part));
         }
+        let mut short = std::mem::take(&mut self.short);
+        short.sort_unstable();
+        short.dedup();
+        self.awaited.clear();
+        short.retain(|&part| {
+            let flow = &self.flows[part];
+            // Most flows are not due yet, and working out just how long they may take is costly.
+            let due_at = flow.due_at().min(flow.news_at);
+            let until = match now < due_at && !flow.expected.is_empty() {
+                true => due_at,
+                false => self.wait(flow, flow.expected | flow.absent, self.terms).0,
+            };
+            let is_open = topology.routes(part).iter().any(|route| fleet.is_open(route));
+            self.awaited.extend((is_open && now < until).then_some(part));
+            // It stays for one more tick, so that an answer can say what it waited for.
+            is_open && (!flow.expected.is_empty() || self.tick_at <= until + self.tick)
+        });
+        self.short = short;
 
-        let is_awaited = |&part: &usize| {
-            now < self.flows[part].waits_until(self.last_moment)
-                && topology.routes(part).iter().any(|route| fleet.is_open(route))
-        };
-        self.awaited.sort_unstable();
-        self.awaited.dedup();
-        self.awaited.retain(is_awaited);
         if self.queries.iter().any(|it| it.doubts_fleet) {
             let fleet = self.receipts.counts();
-            let doubts_fleet = fleet.silent() * 5 > fleet.total();
+            // What the path with no relay has brought does not clear the relays.
+            let bypassed = u64::from(fleet.heard).saturating_sub(self.heard as u64);
+            let doubts_fleet = (fleet.silent() + bypassed) * 5 > fleet.total();
             self.queries.iter_mut().for_each(|it| it.doubts_fleet = doubts_fleet);
         }
-        let coming: usize = self.awaited.iter().map(|&part| self.flows[part].coming(now)).sum();
+        let roused =
+            self.queries.iter_mut().filter(|it| !it.is_answered && it.quiet_for == Some(0));
+        cores.map(roused, |query| query.end_quiet(&self.receipts));
+        if self.requests_at <= now || self.weight() <= MODEST_WIDTH {
+            self.requests_at = now + WIDE_REQUESTS_EVERY;
+            self.request_witnesses(now);
+        }
+        self.ask_ahead(now);
+        let mut lacking = std::mem::take(&mut self.lacking);
+        // A fleet that is overloaded is spared all that no answer needs.
+        if !self.is_answered() || fleet.overload.until(Stage::Overloaded) <= now {
+            lacking.sort_unstable();
+            lacking.dedup();
+            lacking.retain(|&part| self.order(now, part, fleet, rng));
+            self.lacking = lacking;
+        }
+        self.orders.send(&self.signed, now - self.started_at < 2 * self.tick, &topology, out);
+        self.tick_at = now + self.tick;
+        self.counts.take();
+    }
+
+    /// Call it before the replies are checked, which a freeze makes look late.
+    pub fn note_freeze(&mut self, now: Time) {
+        self.is_cut_short |= now - self.tick_at > TUNING.wary_patience;
+    }
+
+    /// If this part has yet to bring most of its hosts, its silence so far says nothing.
+    fn wait_anew(&mut self, now: Time, part: usize) {
+        let flow = &mut self.flows[part];
+        if flow.lacks_most() {
+            flow.news_at = flow.news_at.max(now);
+            self.lacking.push(part);
+        }
+    }
+
+    fn request_witnesses(&mut self, now: Time) {
+        // Hosts that are far behind their neighbours are still waited for, but most have crashed.
+        let flows = self.awaited.iter().map(|&part| &self.flows[part]);
+        let flows = flows.filter(|it| it.heard == 0 || now - it.news_at < TUNING.wary_patience);
+        let coming: usize = flows.map(|it| it.expected.len()).sum();
         let share = self.heard as f64 / (self.heard + coming).max(1) as f64;
-        let due = cores.map(self.queries.iter_mut().filter(|it| !it.is_answered), |query| {
-            let is_waiting = lacks_receipts(now, query, &self.awaited, &self.flows);
-            (query.index, query.request_due(if is_waiting { share } else { 1.0 }))
-        });
+        let shares = Vec::from_iter(self.queries.iter().map(|query| {
+            if !query.is_answered && self.wait_for_receipts(now, query).is_some() {
+                share
+            } else {
+                1.0
+            }
+        }));
+        let due = self
+            .queries
+            .iter_mut()
+            .filter(|it| !it.is_answered)
+            .map(|query| (query.index, query.request_due(now, shares[query.index])));
         for (query, agents) in due {
             for agent in agents {
-                let place = topology.place(agent).expect("only members are heard");
-                self.flows[place.part as usize].request(now, place.seat, query);
+                let place = self.receipts.topology.place(agent).expect("only members are heard");
+                self.flows[place.part as usize].testimony.request(now, place.seat, query);
                 self.lacking.push(place.part as usize);
             }
         }
-
-        self.ask_ahead(now);
-        self.short.clear();
-        self.short.extend((0..self.flows.len()).filter(|&it| !self.flows[it].expected.is_empty()));
-
-        // A fleet that is near its limit has no room for trials of sweeps that may yet end well.
-        let is_late = self.is_late(now, fleet);
-        let copies = || others.iter().chain([&*self]).map(|it| &it.spare_copies);
-        self.is_choked |= is_late && SpareCopies::together(copies()).are_lost();
-        let is_full = !self.is_choked && (self.is_crowded() || self.leaves_no_room(&fleet.pace));
-        let is_late = is_late && !is_full;
-        let asked = self.queries.iter().filter(|it| !it.is_answered && is_late);
-        let asked = asked.filter(|it| !it.request.callers.is_empty());
-        let unsigned = asked.map(OpenQuery::unsigned_matches).max();
-        self.lost_stores = unsigned.map_or(0, |_| self.count_lost_stores(now, fleet));
-        let weight = unsigned.map(|it| self.weigh_with(it));
-        self.is_poor = weight.is_some_and(|(_, is_poor)| is_poor);
-        self.shortfall = weight.filter(|_| self.is_poor || self.lost_stores > 0).map(|it| it.0);
-
-        self.weigh_silence(now, fleet.pace.is_behind());
-        self.weigh_strain(now, fleet);
-        self.find_held_up(now);
-        // A fleet that is overloaded is spared all that no answer needs.
-        if self.strain == Strain::Overloaded && self.is_answered() {
-            self.lacking.clear();
-        }
-        let mut lacking = std::mem::take(&mut self.lacking);
-        lacking.sort_unstable();
-        lacking.dedup();
-        lacking.retain(|&part| {
-            !self.flows[part].has_started(now) || self.order(now, part, fleet, rng)
-        });
-        self.lacking = lacking;
-        let share = self.lacking.len() as f64 / self.flows.len().max(1) as f64;
-        self.repeat_turn = fleet.pace.turn((topology.hosts.len(), self.queries.len()), share);
-        self.orders.send(&self.signed, now - self.started_at < 2 * TICK, &topology, out);
-        self.tick_at = now + TICK;
     }
 
     /// Very slow hosts testify whatever their verdicts, so that shows relays nothing.
@@ -309,41 +354,25 @@ impl OpenSweep {
                 return;
             }
             let flow = &mut self.flows[part];
-            for seat in flow.ask_ahead().iter() {
+            let late = flow.outlook.very_slow & flow.expected;
+            if flow.orders.tries < 2
+                || !flow.testimony.asked_ahead.is_empty()
+                || late.len() > TUNING.few_hosts
+            {
+                continue;
+            }
+            flow.testimony.asked_ahead = late;
+            for seat in late.iter() {
                 let agent = self.receipts.topology.host(part, seat).0;
-                for query in self.queries.iter_mut().filter(|it| !it.is_answered) {
-                    query.request_extra(agent);
-                    flow.request(now, seat, query.index);
+                for query in self.queries.iter_mut().filter(|it| !it.is_answered && !it.is_quiet())
+                {
+                    query.request_extra(now, agent);
+                    flow.testimony.request(now, seat, query.index);
                 }
                 self.lacking.push(part);
                 self.asked_ahead += 1;
             }
         }
-    }
-
-    /// Whether nearly all receipts and witnesses should long have come. A new leader knows that less well.
-    fn is_late(&self, now: Time, fleet: &FleetState) -> bool {
-        let slack = TUNING.longest_outage / if fleet.is_new(now) { 1 } else { 3 };
-        self.usually_done_at + slack <= now
-            && self.started_at + self.spread + self.measured_trip() * 5 / 2 + slack <= now
-    }
-
-    /// What an answer that lacked this many witnesses would lack in all, and if that is more than usual.
-    fn weigh_with(&self, unsigned: usize) -> (u32, bool) {
-        weigh(&self.receipts.topology, self.receipts.counts().unheard, unsigned)
-    }
-
-    /// The stores that were running, are long overdue, and have a route that pings show to be lost.
-    fn count_lost_stores(&self, now: Time, fleet: &FleetState) -> usize {
-        let topology = &self.receipts.topology;
-        let is_lost = |it: &Flow| it.is_silent() && it.lateness(now) > TUNING.longest_outage / 3;
-        let stores = topology.stores().filter(|(_, parts)| {
-            let flows = &self.flows[parts.clone()];
-            flows.iter().all(is_lost)
-                && flows.iter().any(Flow::lacks_most)
-                && fleet.has_lost_a_route(topology, parts.start)
-        });
-        stores.count()
     }
 
     /// Stops waiting for the hosts that have given notice since it began.
@@ -358,54 +387,20 @@ impl OpenSweep {
         }
     }
 
-    fn weigh_silence(&mut self, now: Time, is_behind: bool) {
-        let (mut all, mut silent, mut scouts, mut silent_scouts) = (0, 0, 0, 0);
-        for (part, flow) in self.flows.iter().enumerate() {
-            if flow.should_have_replied(now) {
-                all += 1;
-                silent += usize::from(flow.is_silent());
-                scouts += usize::from(self.is_scout(part));
-                silent_scouts += usize::from(self.is_scout(part) && flow.is_silent());
-            }
-        }
-        let was_stalled = self.is_stalled;
-        self.is_stalled = silent > (all * 3 / 4).max(FEW_STORES) && silent_scouts * 4 >= scouts * 3;
-        // Only the scouts were repeated, so the silence of the others has said little so far.
-        if was_stalled && !self.is_stalled && !is_behind {
-            for part in 0..self.flows.len() {
-                if !self.is_scout(part) && self.flows[part].is_silent() {
-                    self.flows[part].excuse_until(now);
-                }
-            }
-        }
-        let few = (self.flows.len() / PARTS_PER_RESCUE).max(FEW_STORES);
-        let most = if is_behind || self.is_stalled { few } else { few * ROUTES_TO_RELAY };
-        let pause = |parts: usize| {
-            (parts <= most).then(|| TUNING.longest_pause * parts.max(few) as u32 / few as u32)
-        };
-        self.silent_pause = pause(silent);
-        self.mute_pause = pause(self.flows.iter().filter(|it| it.is_mute(now)).count());
-        // Other answers wait for a trial, and a fleet that is behind needs no longer sweeps.
-        let has_time = silent <= (self.flows.len() / PARTS_PER_RESCUE).max(FEW_STORES / 2)
-            && !is_behind
-            && !self.queries.iter().all(OpenQuery::is_trial);
-        self.flows.iter_mut().for_each(|it| it.is_sought = has_time);
-    }
-
-    /// The scouts are repeated whatever happens, and so find out when repeats have begun to work.
-    fn is_scout(&self, part: usize) -> bool {
-        // An even step would take only parts that start together.
-        let step = (self.flows.len() / LEAST_SCOUTS).clamp(1, PARTS_PER_SCOUT);
-        (part + self.signed.sweep.serial.number as usize).is_multiple_of((step - 1) | 1)
-    }
-
     pub fn is_answered(&self) -> bool {
         self.queries.iter().all(|it| it.is_answered)
     }
 
-    /// Whether a sweep of its age has usually brought its receipts and witnesses.
-    pub fn is_usually_done(&self) -> bool {
-        self.usually_done_at <= self.tick_at
+    /// Whether it lacks more hosts than an answer may.
+    pub fn lacks_many(&self) -> bool {
+        self.receipts.counts().unheard as usize > self.tolerated
+    }
+
+    /// Whether an answer is well past its usual time, and still lacks many hosts.
+    pub fn is_overdue(&self, now: Time) -> bool {
+        self.usually_done_at + TUNING.long_patience <= now
+            && self.survey.pending > self.tolerated
+            && self.queries.iter().any(|it| !it.is_answered && !it.request.callers.is_empty())
     }
 
     pub fn wake_at(&self) -> Time {
@@ -413,59 +408,14 @@ impl OpenSweep {
         unanswered.map(|it| it.request.deadline).fold(self.tick_at, Time::min)
     }
 
-    fn has_enough(&self, now: Time, index: usize) -> bool {
-        let (query, topology) = (&self.queries[index], &self.receipts.topology);
-        let part = |agent| topology.place(agent).map(|it| it.part as usize);
-        let is_given_up = |part: usize| {
-            self.flows[part].witnesses_due_at(topology.routes(part).len(), query.last_moment) <= now
-        };
-        let is_excused = |part: usize| !query.waits_for(part) && self.usually_done_at <= now;
-        // Other answers wait for a trial, so it waits for no stragglers.
-        let has_passed = query.is_trial()
-            && !self.flows.iter().any(|it| it.lacks_most() || it.awaits_return(now))
-            && self.usually_done_at <= now
-            && !self.weigh_with(query.unsigned_matches()).1;
-        if has_passed {
-            return true;
-        }
-        !lacks_receipts(now, query, &self.awaited, &self.flows)
-            && query.has_enough_matches(|it| part(it).is_none_or(is_given_up))
-            && query.has_enough_others(|it| {
-                part(it).is_none_or(|part| is_given_up(part) || is_excused(part))
-            })
-    }
-
     /// The parts whose receipts are still worth waiting for.
     pub fn awaited(&self) -> &[usize] {
         &self.awaited
     }
 
-    /// Whether more than a few stores, and more than a fiftieth, have yet to bring most of their
-    /// receipts. One slow machine can serve that many, but the usual stragglers are fewer.
-    pub fn is_busy(&self) -> bool {
-        let (mut stores, mut behind) = (0, 0);
-        for (_, parts) in self.receipts.topology.stores() {
-            stores += 1;
-            behind += usize::from(self.flows[parts].iter().any(Flow::lacks_most));
-        }
-        // Resting hosts are not waited for, but a fleet that is behind has to get through them too.
-        let silent = self.flows.iter().filter(|it| it.is_silent()).count();
-        silent * 2 > self.flows.len() || behind > (stores / 50).max(FEW_STORES).min(stores / 2)
-    }
-
-    /// The median part's round trip, with what this sweep has measured so far.
-    pub fn measured_trip(&self) -> Duration {
-        let mut trips = Vec::from_iter(self.flows.iter().map(|it| it.round_trip));
-        trips.sort_unstable();
-        trips.get(trips.len() / 2).copied().unwrap_or(self.median_trip)
-    }
-
-    /// Whether three in four of the flows that were heard met a long queue, or `None` if too few
-    /// were heard to tell. Loss delays many flows too, but never nearly all.
-    pub fn is_behind(&self) -> Option<bool> {
-        let delays = Vec::from_iter(self.flows.iter().filter_map(Flow::measured_delay));
-        let late = delays.iter().filter(|&&it| it > TUNING.longest_pause).count();
-        (delays.len() > FEW_STORES).then_some(late * 4 > delays.len() * 3)
+    pub fn size(&self) -> Size {
+        let (hosts, queries) = (self.receipts.topology.hosts.len(), self.weight());
+        Size { started_at: self.started_at, hosts, queries }
     }
 
     /// Whether it has heard nobody, though some hosts may well be running.
@@ -478,48 +428,26 @@ impl OpenSweep {
     /// the sign that the querier may be cut off.
     pub fn is_over(&self, now: Time) -> bool {
         let is_listening =
-            self.heard == 0 || now - self.started_at < self.spread + TUNING.longest_outage;
+            self.heard == 0 || now - self.started_at < self.spread + TUNING.long_patience;
         let is_idle = self.lacking.is_empty() && self.awaited.is_empty() && !is_listening;
-        self.is_answered() && (is_idle || now - self.started_at >= TUNING.sweep_lifetime)
+        self.is_answered()
+            && self.arrivals.is_idle()
+            && (is_idle || now - self.started_at >= TUNING.sweep_lifetime)
     }
 
-    /// The parts whose primary relay has failed them, each with the number of that primary.
-    pub fn failed_primaries(&self) -> impl Iterator<Item = (PartId, usize)> {
+    pub fn better_primaries(&self) -> impl Iterator<Item = (PartId, RelayId)> {
         let flows = self.receipts.topology.parts.iter().zip(&self.flows);
-        flows
-            .filter(|(_, flow)| flow.has_primary_failed())
-            .filter_map(|(part, flow)| Some((part.id, flow.primary?.1)))
+        flows.filter_map(|(part, flow)| Some((part.id, flow.carriers.better_primary(flow.heard)?)))
     }
 
-    /// The few parts that should have been running, and brought nothing.
+    pub fn lacks_most(&self) -> bool {
+        self.survey.pending > self.heard
+    }
+
+    /// The parts that should have been running, and brought nothing.
     pub fn lost_parts(&self) -> impl Iterator<Item = PartId> {
         let flows = self.receipts.topology.parts.iter().zip(&self.flows);
-        flows.filter(|(_, it)| it.is_sought && it.is_silent() && it.lacks_most()).map(|it| it.0.id)
-    }
-
-    /// Whether a query that must be answered now has had its time. No late witness makes it
-    /// incomplete after the last moment, or relays could arrange that.
-    pub fn is_complete(&self, now: Time, index: usize) -> bool {
-        let query = &self.queries[index];
-        self.has_enough(now, index)
-            || (!lacks_receipts(now, query, &self.awaited, &self.flows) && now >= query.last_moment)
-    }
-
-    /// How much longer than usual the flows took: the most that five in six of them kept within.
-    pub fn queue(&self) -> Option<Duration> {
-        let mut samples = Vec::from_iter(self.flows.iter().filter_map(Flow::delay));
-        samples.sort_unstable();
-        samples.get((samples.len() * 5).saturating_sub(1) / 6).copied()
-    }
-
-    /// The share of the hosts that were expected, and came very late or not at all.
-    pub fn late_share(&self) -> f64 {
-        let topology = &self.receipts.topology;
-        let of_store = |(_, parts): (_, Range<usize>)| {
-            let late: usize = self.flows[parts].iter().map(|it| it.late + it.expected.len()).sum();
-            (late as f64 / topology.hosts.len().max(1) as f64).min(STORE_WEIGHT)
-        };
-        topology.stores().map(of_store).sum()
+        flows.filter(|(_, it)| it.is_silent() && it.lacks_most()).map(|it| it.0.id)
     }
 
     /// Each part that has brought witnesses and was asked for them over every route, with the first
@@ -528,16 +456,21 @@ impl OpenSweep {
     pub fn witnessed(&self) -> impl Iterator<Item = (usize, Vec<AgentId>)> {
         let topology = &self.receipts.topology;
         let hosts = move |(part, flow): (usize, &Flow)| {
-            (part, flow.testified.keys().map(|&seat| topology.host(part, seat).0).collect())
+            (
+                part,
+                flow.testimony.testified.keys().map(|&seat| topology.host(part, seat).0).collect(),
+            )
         };
         let store = |part: usize| topology.parts[part].id.store;
         let flows = self.flows.iter().enumerate();
         let behind: BTreeSet<_> =
             flows.clone().filter(|(_, it)| !it.kept_up()).map(|(part, _)| store(part)).collect();
         flows
-            .filter(|_| self.strain < Strain::Overloaded)
-            .filter(|(_, it)| usize::from(it.witness_orders.sent) > ROUTES_TO_RELAY)
-            .filter(move |&(part, it)| !it.testified.is_empty() && !behind.contains(&store(part)))
+            .filter(|_| !self.is_lagging())
+            .filter(|(_, it)| usize::from(it.testimony.repeats) >= ROUTES_TO_RELAY)
+            .filter(move |&(part, it)| {
+                !it.testimony.testified.is_empty() && !behind.contains(&store(part))
+            })
             .map(hosts)
     }
 
@@ -553,7 +486,7 @@ impl OpenSweep {
     /// The store that a query waited for longest, for its receipts or its witnesses.
     pub fn slowest_store(&self, query: &OpenQuery) -> Option<StoreId> {
         let topology = &self.receipts.topology;
-        let done_at = |part: usize| self.flows[part].done_at(query.last_moment);
+        let done_at = |part: usize| self.flows[part].news_at.max(self.wait_in(part, query).0);
         let receipts =
             (0..self.flows.len()).filter(|&it| query.waits_for(it)).map(|it| (done_at(it), it));
         let witness = query
@@ -563,17 +496,19 @@ impl OpenSweep {
     }
 }
 
-/// Whether a query still waits for any of these parts. It goes by its own last moment, so a caller
-/// who is in a hurry shortens no other's wait.
-fn lacks_receipts(now: Time, query: &OpenQuery, parts: &[usize], flows: &[Flow]) -> bool {
-    parts.iter().any(|&it| query.waits_for(it) && now < flows[it].holds_until(query))
+/// The value that this share of them are below.
+fn quantile(values: impl Iterator<Item = Duration>, share: f64) -> Option<Duration> {
+    let mut values = Vec::from_iter(values);
+    let at = (values.len().checked_sub(1)? as f64 * share) as usize;
+    Some(*values.select_nth_unstable(at).1)
 }
 
-/// The flows start one after another, and the farthest first. The rest are interleaved, since stores
-/// that are alike may share a link or a machine, which would get all its work at once.
-/// Returns them with the median round trip.
+/// The flows start one after another, and far stores first. The rest are interleaved, since stores that are
+/// alike may share a link or a machine. Their order is new for each sweep, or the queue that the last ones
+/// meet would pass for their distance. Returns them with the median round trip.
 fn plan_flows(
-    (now, spread): (Time, Duration),
+    now: Time,
+    spread: Duration,
     receipts: &Receipts,
     fleet: &FleetState,
     rng: &mut impl CryptoRng,
@@ -581,36 +516,40 @@ fn plan_flows(
     let topology = &receipts.topology;
     let back_on = topology.seats_of(fleet.back_on.iter().copied());
     let learned = Vec::from_iter(topology.parts.iter().map(|part| fleet.learned(part.id)));
-    let mut order = Vec::from_iter(0..learned.len());
-    order.sort_by_key(|&part| Reverse(learned[part].round_trip));
-    let median = order.get(order.len() / 2).and_then(|&part| learned[part].round_trip);
-    let median = median.unwrap_or(TUNING.initial_rtt);
-    let is_far = |part: usize| learned[part].round_trip > Some(median + TUNING.queueing);
-    order.sort_by_key(|&part| (!is_far(part), (part as u32).reverse_bits()));
+    let trip = |part: usize| Some(learned[part].trips.trip()?.min(TUNING.longest_trip));
+    let median = quantile((0..learned.len()).filter_map(trip), 0.5).unwrap_or(TUNING.initial_rtt);
+    let (mut order, lot) = (Vec::from_iter(0..learned.len()), rng.random::<u32>());
+    let is_far = |part: usize| {
+        let is_slow = |it| trip(it) > Some(median + TUNING.queueing);
+        is_slow(part) && topology.parts_beside(part).all(is_slow)
+    };
+    order.sort_by_cached_key(|&it| (!is_far(it), (it as u32 ^ lot).reverse_bits()));
     let (mut starts, mut hosts) = (vec![now; order.len()], 0);
     for part in order {
         starts[part] = now + spread.mul_f64(hosts as f64 / topology.hosts.len() as f64);
         hosts += topology.parts[part].seats.len();
     }
-    let tolerated = topology.registry.settings.tolerance() * hosts as f64;
-    let is_wary = fleet.may_have_slow_hosts(now);
     let flow = |part: usize| {
         let [off, away] =
             [Presence::SwitchedOff, Presence::Away].map(|it| receipts.seats(part, it));
-        let absent = (learned[part].resting, (off | away) - back_on[part]);
-        let mut flow = Flow::new(
-            starts[part],
+        let outlook = Outlook {
+            store: topology.parts[part].id.store,
+            routes: topology.routes(part).len(),
+            asked_at: starts[part],
+            trip: trip(part).unwrap_or(median),
+            is_far: is_far(part)
+                && topology.parts_beside(part).all(|it| learned[it].trips.is_steady()),
+            slack: learned[part].trips.slack(),
+            slow: learned[part].slow.at(now),
+            very_slow: learned[part].very_slow.at(now),
+            is_fragile: fleet.may_lack_routes(now, topology, part),
+        };
+        Flow::new(
+            outlook,
             topology.parts[part].seats,
-            absent,
-            learned[part].round_trip,
-            tolerated,
-            rng,
-        );
-        flow.fleet_trip = median;
-        flow.may_lack_routes = fleet.may_lack_routes(now, topology, part);
-        (flow.slow, flow.is_wary) = (fleet.slow(now, &learned[part]), is_wary);
-        flow.very_slow = learned[part].very_slow.at(now);
-        flow
+            learned[part].resting,
+            (off | away) - back_on[part],
+        )
     };
     ((0..learned.len()).map(flow).collect(), median)
 }

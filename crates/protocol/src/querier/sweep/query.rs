@@ -1,12 +1,15 @@
 //! One query of a sweep: its sample, and the witnesses that have come for it.
 
-use std::{collections::HashMap, sync::Arc};
+use std::sync::Arc;
 
 use rand::{CryptoRng, RngExt, SeedableRng, rngs::StdRng};
+use rustc_hash::{FxHashMap, FxHashSet};
 use tallyproof_registry::{AgentId, Bytes};
-use tallyproof_sketch::{Checked, Cutoff, Digest, Opening, Query, Sketch, WaitedFor, Witness};
+use tallyproof_sketch::{
+    Checked, Cutoff, Digest, Opening, Query, Sketch, Verdict, WaitedFor, Witness,
+};
 
-use super::{Receipts, receipts::Opened};
+use super::{Receipts, low_ranks::LowRanks, receipts::Opened, texts::Groups};
 use crate::{
     Time,
     querier::{
@@ -14,7 +17,7 @@ use crate::{
         coverage::{Asked, Sampled},
         queue::Request,
     },
-    wire::{Errand, SignedSweep},
+    wire::{MAX_TAKEOVERS, SignedSweep},
 };
 
 /// An answer need not wait for the witness of one non-match in this many.
@@ -37,9 +40,16 @@ pub struct OpenQuery {
     pub sketch: Sketch,
     /// Hosts that do not match testify too, so relays cannot tell which hosts do.
     pub complement: Sketch,
+    pub(super) low_ranks: LowRanks,
     /// How many receipts say `match`.
     pub matched: u32,
-    witnesses: HashMap<AgentId, Slot>,
+    /// While it is a quiet check, how many more new matches would end that.
+    pub(super) quiet_for: Option<u32>,
+    /// If its receipts have fingerprints, until it is answered.
+    pub(super) groups: Option<Groups>,
+    witnesses: FxHashMap<AgentId, Slot>,
+    /// The sampled hosts that are known to be among those. It is small enough to stay in the cache.
+    requested: FxHashSet<AgentId>,
     pub last_witness: Option<(Time, AgentId)>,
     /// The share of the samples that has been requested, unless they have changed since.
     requested_share: Option<f64>,
@@ -47,19 +57,21 @@ pub struct OpenQuery {
     /// `EarlierMatches`. Relays see those requests, and could hide the same hosts from another
     /// query.
     pub has_shown_more: bool,
-    /// Whether it waits for its matches' witnesses for as long as it has.
-    pub is_held_up: bool,
-    pub last_wait: WaitedFor,
+    /// Its last wait, if that has ended before its turn to be answered.
+    pub(super) waited_for: Option<WaitedFor>,
     pub is_answered: bool,
+    /// How many times its sweep has been resumed. Earlier sweepers may have requested any witness.
+    pub takeovers: u8,
     /// For batch verification.
     pub rng: StdRng,
 }
 
 enum Slot {
-    Requested,
-    /// The witness has arrived, and is valid.
+    Requested(Time),
+    /// The witness has arrived, and is validly signed. Of the opening only the salt is known, since
+    /// the rest is in a receipt that may have yet to come.
     Held(Checked, Opening),
-    /// The agent's witness is validly signed, but was not requested or does not open.
+    /// The agent's witness is validly signed, but was not requested.
     Closed,
     /// A witness is held, and the agent has signed a different witness too. Any more are ignored.
     Contradicted(Checked, Opening),
@@ -68,7 +80,7 @@ enum Slot {
 impl OpenQuery {
     pub fn new(
         mut request: Request,
-        index: usize,
+        (index, grouped_before): (usize, usize),
         sweep: &SignedSweep,
         topology: &Arc<Topology>,
         rng: &mut impl CryptoRng,
@@ -81,22 +93,38 @@ impl OpenQuery {
             impostors: Vec::new(),
             doubts_fleet: true,
             last_moment: request.last_moment(),
+            quiet_for: request
+                .prompt
+                .check
+                .as_ref()
+                .map(|it| it.witnessed_from)
+                .filter(|&it| it > 0),
+            groups: (request.prompt.options.needs_fingerprints())
+                .then(|| Groups::new(grouped_before, query.digest())),
             request,
             index,
             digest: query.digest(),
             query,
             sketch: Sketch::new(key, Sketch::MATCHES),
             complement: Sketch::new(key, Sketch::NON_MATCHES),
+            low_ranks: LowRanks::default(),
             matched: 0,
-            witnesses: HashMap::new(),
+            witnesses: FxHashMap::default(),
+            requested: FxHashSet::default(),
             last_witness: None,
             requested_share: None,
             has_shown_more: false,
-            is_held_up: false,
-            last_wait: WaitedFor::Replies,
+            waited_for: None,
             is_answered: false,
+            takeovers: 0,
             rng: StdRng::from_rng(rng),
         }
+    }
+
+    /// The number in each caller's answer ID. An earlier sweeper's answer may differ, so its ID must too.
+    pub fn callers(&self) -> impl Iterator<Item = u8> + use<> {
+        let first = self.takeovers * (u8::MAX / (MAX_TAKEOVERS + 1) + 1);
+        (first..=u8::MAX).take(self.request.callers.len())
     }
 
     /// Once most of the fleet has been heard, a query waits only for the parts that could match.
@@ -112,38 +140,55 @@ impl OpenQuery {
     }
 
     pub fn take_receipts(&mut self, new: &Opened) {
-        for (agent, is_match) in new.hosts(self.index) {
-            self.matched += u32::from(is_match);
-            if is_match { &mut self.sketch } else { &mut self.complement }.insert(agent);
+        if self.is_quiet() {
+            return self.take_quietly(new);
+        }
+        let matched = new.matched(self.index);
+        self.matched += matched.len() as u32;
+        for (sketch, seats) in
+            [(&mut self.sketch, matched), (&mut self.complement, new.seats - matched)]
+        {
+            let seats = self.low_ranks.candidates(sketch, new.part, seats);
+            new.agents(seats).for_each(|agent| sketch.insert(agent));
+        }
+        if let Some(groups) = &mut self.groups {
+            let all = new.fingerprints(self.index, groups.named.slot);
+            all.for_each(|(place, fingerprint)| groups.take_match(place, fingerprint));
         }
         self.requested_share = None;
     }
 
     /// The hosts to request witnesses from, now that this share of the fleet has been heard. As
     /// large a share of each sample, counting from its lowest rank, will probably stay in it.
-    pub fn request_due(&mut self, share: f64) -> Vec<AgentId> {
+    pub fn request_due(&mut self, now: Time, share: f64) -> Vec<AgentId> {
         if self.requested_share.replace(share) == Some(share) {
             return Vec::new();
         }
         let likely = |capacity: usize| (capacity as f64 * share * 1.05).ceil() as usize;
         let matches = self.sketch.iter().take(likely(Sketch::MATCHES));
         let due = matches.chain(self.complement.iter().take(likely(Sketch::NON_MATCHES)));
-        let new = Vec::from_iter(due.filter(|it| !self.witnesses.contains_key(it)));
-        self.witnesses.extend(new.iter().map(|&agent| (agent, Slot::Requested)));
+        let new = Vec::from_iter(
+            due.filter(|&it| self.requested.insert(it) && !self.witnesses.contains_key(&it)),
+        );
+        self.witnesses.extend(new.iter().map(|&agent| (agent, Slot::Requested(now))));
         self.has_shown_more |= !new.is_empty();
         new
     }
 
     /// Expects a witness of a host that is in neither sample, or not yet.
-    pub fn request_extra(&mut self, agent: AgentId) {
-        self.witnesses.insert(agent, Slot::Requested);
+    pub fn request_extra(&mut self, now: Time, agent: AgentId) {
+        self.witnesses.insert(agent, Slot::Requested(now));
     }
 
     /// Whether the matches' witnesses that are still to come are few, or all given up.
     pub fn has_enough_matches(&self, is_given_up: impl Fn(AgentId) -> bool) -> bool {
         let lacking = self.unsigned();
-        lacking.len() <= self.stragglers()
-            || (!self.is_held_up && lacking.into_iter().all(is_given_up))
+        lacking.len() <= self.stragglers() || lacking.into_iter().all(is_given_up)
+    }
+
+    /// Whether an answer would be `suspect` for lack of several witnesses.
+    pub fn lacks_many_witnesses(&self) -> bool {
+        self.unsigned().len() > (self.sketch.iter().count() / 10).max(2)
     }
 
     /// The sampled matches whose witnesses have yet to come.
@@ -151,14 +196,9 @@ impl OpenQuery {
         self.sketch.iter().filter(|&it| !self.has_answered(it)).collect()
     }
 
-    /// How many of the matches' witnesses are still to come, unless they are too few to wait for.
-    pub fn unsigned_matches(&self) -> usize {
-        let lacking = self.sketch.iter().filter(|&it| !self.has_answered(it)).count();
-        if lacking > self.stragglers() { lacking } else { 0 }
-    }
-
-    pub fn is_trial(&self) -> bool {
-        self.request.prompt.errand == Some(Errand::Trial)
+    /// Whether chance chose this host to testify. Stolen agents can all claim to be among a few matches.
+    pub fn has_drawn(&self, verdict: Option<Verdict>) -> bool {
+        verdict != Some(Verdict::Match) || self.sketch.cutoff() != Cutoff::ALL
     }
 
     /// Whether few of the non-matches' witnesses are still worth waiting for.
@@ -168,10 +208,9 @@ impl OpenQuery {
         coming.count() <= self.complement.iter().count() / NON_MATCHES_PER_STRAGGLER
     }
 
-    /// How many matches' witnesses need not be waited for. The last to come are from the slowest
-    /// stores, so groups need them all.
+    /// How many matches' witnesses need not be waited for.
     fn stragglers(&self) -> usize {
-        if self.sketch.cutoff() == Cutoff::ALL || self.request.prompt.options.group_by.is_some() {
+        if self.sketch.cutoff() == Cutoff::ALL {
             0
         } else {
             Sketch::MATCHES / Sketch::MATCHES_PER_STRAGGLER
@@ -183,37 +222,39 @@ impl OpenQuery {
     }
 
     fn has_answered(&self, agent: AgentId) -> bool {
-        self.witnesses.get(&agent).is_some_and(|slot| !matches!(slot, Slot::Requested))
+        self.witnesses.get(&agent).is_some_and(|slot| !matches!(slot, Slot::Requested(_)))
     }
 
     /// Whether to check a witness's signature. An unrequested witness must be forged, so it is
     /// checked, to convict the relay.
     pub fn should_verify(&self, witness: &Witness) -> bool {
         match self.witnesses.get(&witness.agent) {
-            None | Some(Slot::Requested) => true,
+            None | Some(Slot::Requested(_)) => true,
             Some(Slot::Held(held, _)) => **held != *witness,
             Some(Slot::Closed | Slot::Contradicted(..)) => false,
         }
     }
 
-    /// Returns whether the witness was one that the query had requested and lacked.
-    pub fn insert(&mut self, now: Time, witness: Checked, topology: &Topology) -> bool {
-        let (slot, was_lacking) = match self.witnesses.get(&witness.agent) {
-            Some(Slot::Requested) => {
+    /// Returns when the query requested the witness, if it still lacked it.
+    pub fn insert(&mut self, now: Time, witness: Checked, topology: &Topology) -> Option<Time> {
+        if self.takeovers > 0 {
+            self.witnesses.entry(witness.agent).or_insert(Slot::Requested(now));
+        }
+        let (slot, requested_at) = match self.witnesses.get(&witness.agent) {
+            Some(&Slot::Requested(at)) => {
                 let secret = topology.registry.agent_secret(&topology.key, witness.agent);
-                let opening =
-                    Opening::of(&witness, &secret, &self.digest, self.request.prompt.wording());
+                let opening = Opening::new(&secret, &self.digest, Verdict::NoMatch);
                 self.last_witness = Some((now, witness.agent));
-                (opening.map_or(Slot::Closed, |it| Slot::Held(witness, it)), true)
+                (Slot::Held(witness, opening), Some(at))
             }
             Some(&Slot::Held(held, opening)) if held != witness => {
-                (Slot::Contradicted(held, opening), false)
+                (Slot::Contradicted(held, opening), None)
             }
-            None => (Slot::Closed, false),
-            _ => return false,
+            None => (Slot::Closed, None),
+            _ => return None,
         };
         self.witnesses.insert(witness.agent, slot);
-        was_lacking
+        requested_at
     }
 
     /// What the query's answer is made from. Witnesses are not withheld from a query that was cut short.
@@ -226,6 +267,7 @@ impl OpenQuery {
             index: self.index,
             scope: Arc::clone(&self.request.scope),
             impostors: self.impostors.clone(),
+            named: self.groups.as_ref().map(|it| it.named.clone()),
         };
         let sampled = self.sketch.iter().chain(self.complement.iter());
         let witnesses = sampled.filter_map(|agent| self.witness(agent, receipts)).collect();
@@ -244,6 +286,11 @@ impl OpenQuery {
         else {
             return None;
         };
-        (receipts.verdict(agent, self.index)? == opening.verdict).then_some((witness, opening))
+        let fingerprint =
+            self.groups.as_ref().and_then(|it| receipts.fingerprint(agent, it.named.slot));
+        let (verdict, fingerprint) =
+            (receipts.verdict(agent, self.index)?, fingerprint.unwrap_or_default());
+        let opening = Opening { verdict, fingerprint, ..opening };
+        (opening.seal(self.request.prompt.wording()) == witness.seal).then_some((witness, opening))
     }
 }

@@ -3,7 +3,9 @@
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use tallyproof_registry::{AgentId, StoreId};
-use tallyproof_sketch::{HostCounts, HostSets, QueryMask, Verdict, Verdicts};
+use tallyproof_sketch::{
+    Ciphertext, Fingerprint, HostCounts, HostSets, QueryMask, ReceiptKey, Verdict, Verdicts,
+};
 
 use crate::{
     Time,
@@ -31,6 +33,10 @@ pub struct Receipts {
     excused: Vec<Seats>,
     /// By part, and then by query. Copies of the receipts share the parts that they leave unchanged.
     findings: Vec<Arc<Vec<Findings>>>,
+    /// By part, then by seat, and then by grouped query. Empty if the sweep has none.
+    fingerprints: Vec<Arc<Vec<Fingerprint>>>,
+    /// How many each host has.
+    grouped: usize,
     /// By agent ID, the run that had leave when the sweep began.
     with_leave: Arc<Vec<u32>>,
     /// The same as it is now. A run that has been given leave since still names itself.
@@ -57,6 +63,8 @@ pub struct Opened {
     hosts: Vec<(u8, AgentId)>,
     /// By query.
     findings: Vec<Findings>,
+    /// In the order of `hosts`, each of which has as many.
+    fingerprints: Vec<Fingerprint>,
     other_runs: Vec<(AgentId, u32)>,
 }
 
@@ -80,6 +88,10 @@ impl Opened {
         let tags =
             receipts.iter().map(|&(_, (agent, _, key), text)| key.tag(&sweep.digest, agent, text));
         (tags.fold(0, |all, tag| all ^ tag) == aggregate.tag).then_some(())?;
+        let is_whole =
+            |text: Ciphertext| text.fingerprints.len() == usize::from(sweep.sweep.grouped);
+        receipts.first().is_none_or(|it| is_whole(it.2)).then_some(())?;
+        let mut fingerprints = Vec::new();
         let (mut hosts, mut findings, mut other_runs) = (Vec::new(), Vec::new(), Vec::new());
         for (seat, (agent, run, key), text) in
             receipts.into_iter().filter(|it| !heard.contains(it.0))
@@ -94,8 +106,16 @@ impl Opened {
             }
             note(&mut findings, seat, verdicts);
             hosts.push((seat, agent));
+            fingerprints.extend(&*key.mask(&sweep.digest, agent, &text.fingerprints));
         }
-        Some(Self { part, seats: aggregate.seats() - heard, hosts, findings, other_runs })
+        Some(Self {
+            part,
+            seats: aggregate.seats() - heard,
+            hosts,
+            findings,
+            fingerprints,
+            other_runs,
+        })
     }
 
     /// Turns the matches of hosts that have none of these seats into failures, and returns them.
@@ -112,10 +132,42 @@ impl Opened {
         self.hosts.iter().filter(|it| outside.contains(it.0)).map(|it| it.1).collect()
     }
 
-    /// Each host, and whether it matches the query at this position in the sweep.
-    pub fn hosts(&self, query: usize) -> impl Iterator<Item = (AgentId, bool)> {
-        let matched = self.findings.get(query).map_or(Seats::default(), |it| it.matched);
+    /// The hosts that match the query at this position in the sweep.
+    pub fn matches(&self, query: usize) -> impl Iterator<Item = AgentId> {
+        self.agents(self.matched(query))
+    }
+
+    pub fn matched(&self, query: usize) -> Seats {
+        self.findings.get(query).map_or(Seats::default(), |it| it.matched)
+    }
+
+    /// Each host, and whether it matches the query.
+    fn hosts(&self, query: usize) -> impl Iterator<Item = (AgentId, bool)> {
+        let matched = self.matched(query);
         self.hosts.iter().map(move |&(seat, agent)| (agent, matched.contains(seat)))
+    }
+
+    /// The hosts of some of its seats.
+    pub fn agents(&self, seats: Seats) -> impl Iterator<Item = AgentId> {
+        let mut hosts = self.hosts.iter();
+        seats.iter().map_while(move |seat| Some(hosts.find(|it| it.0 == seat)?.1))
+    }
+
+    /// Each match of a query, with the fingerprint in this `slot` of its receipt.
+    pub fn fingerprints(
+        &self,
+        query: usize,
+        slot: usize,
+    ) -> impl Iterator<Item = (Place, Fingerprint)> {
+        let (part, each) = (self.part as u32, self.grouped());
+        let all = self.hosts.iter().zip(self.hosts(query)).enumerate();
+        all.filter(|(_, (_, (_, is_match)))| *is_match).map(move |(at, (&(seat, _), _))| {
+            (Place { part, seat }, self.fingerprints[at * each + slot])
+        })
+    }
+
+    fn grouped(&self) -> usize {
+        self.fingerprints.len() / self.hosts.len().max(1)
     }
 }
 
@@ -151,17 +203,21 @@ pub struct Presences(Vec<Option<Presence>>);
 
 impl Presences {
     pub fn count(&self, agents: &[AgentId]) -> HostCounts {
-        let mut counts = HostCounts::default();
+        // Every answer counts all the day's matches, and nearly all of them are heard.
+        let (mut counts, mut heard) = (HostCounts::default(), 0);
         for presence in agents.iter().filter_map(|agent| *self.0.get(agent.index())?) {
+            if presence == Presence::Heard {
+                heard += 1;
+                continue;
+            }
             *match presence {
-                Presence::Heard => &mut counts.heard,
                 Presence::Unheard => &mut counts.unheard,
                 Presence::Away => &mut counts.away,
                 Presence::SwitchedOff => &mut counts.switched_off,
-                Presence::NotAsked => continue,
+                Presence::Heard | Presence::NotAsked => continue,
             } += 1;
         }
-        counts
+        HostCounts { heard, ..counts }
     }
 }
 
@@ -183,6 +239,8 @@ impl Receipts {
             cut_off: topology.seats_of(absences.cut_off.iter().copied()),
             excused: nobody,
             findings: topology.parts.iter().map(|_| Arc::default()).collect(),
+            fingerprints: Vec::new(),
+            grouped: 0,
             with_leave: Arc::default(),
             with_leave_now: Arc::default(),
             runs_of_backup: None,
@@ -231,9 +289,30 @@ impl Receipts {
             known.lacking |= new.lacking;
         }
         self.heard[new.part] |= new.seats;
+        if let Some(&(last, _)) = new.hosts.last().filter(|_| new.grouped() > 0) {
+            self.grouped = new.grouped();
+            self.fingerprints.resize_with(self.heard.len(), Arc::default);
+            let (known, each) = (Arc::make_mut(&mut self.fingerprints[new.part]), self.grouped);
+            known.resize(known.len().max(each * (usize::from(last) + 1)), Fingerprint::default());
+            for (&(seat, _), own) in new.hosts.iter().zip(new.fingerprints.chunks(each)) {
+                known[each * usize::from(seat)..][..each].copy_from_slice(own);
+            }
+        }
         if !new.other_runs.is_empty() {
             Arc::make_mut(&mut self.other_runs).extend(new.other_runs.iter().copied());
         }
+    }
+
+    /// The fingerprint in this `slot` of a host's receipt, which must have come.
+    pub fn fingerprint(&self, agent: AgentId, slot: usize) -> Option<Fingerprint> {
+        let Place { part, seat } = self.topology.place(agent)?;
+        self.fingerprints.get(part as usize)?.get(self.grouped * usize::from(seat) + slot).copied()
+    }
+
+    /// A seat's host, and the key of its [run](Self::run).
+    pub fn key_of(&self, part: usize, seat: u8) -> (AgentId, ReceiptKey) {
+        let (agent, key) = *self.topology.host(part, seat);
+        (agent, key.of_run(self.run(agent)))
     }
 
     /// What has a host testify in these queries.
@@ -243,9 +322,8 @@ impl Receipts {
         (part, seat): (usize, u8),
         queries: QueryMask,
     ) -> WitnessRequest {
-        let (agent, key) = self.topology.host(part, seat);
-        let token = key.of_run(self.run(*agent)).token(&sweep.digest, *agent, queries);
-        WitnessRequest { queries, token }
+        let (agent, key) = self.key_of(part, seat);
+        WitnessRequest { queries, token: key.token(&sweep.digest, agent, queries) }
     }
 
     /// Makes these seats [`Presence::NotAsked`] where they would be unheard. Only for one query's
@@ -320,8 +398,16 @@ impl Receipts {
     /// `None` if the host was not heard.
     pub fn verdict(&self, agent: AgentId, query: usize) -> Option<Verdict> {
         let Place { part, seat } = self.topology.place(agent)?;
-        let all = [Verdict::NoMatch, Verdict::Match, Verdict::Lacking, Verdict::Error];
-        all.into_iter().find(|&it| self.said(part as usize, query, it).contains(seat))
+        self.heard[part as usize].contains(seat).then_some(())?;
+        let Some(it) = self.findings[part as usize].get(query) else {
+            return Some(Verdict::NoMatch);
+        };
+        let all = [
+            (&it.matched, Verdict::Match),
+            (&it.lacking, Verdict::Lacking),
+            (&it.failed, Verdict::Error),
+        ];
+        Some(all.into_iter().find(|it| it.0.contains(seat)).map_or(Verdict::NoMatch, |it| it.1))
     }
 
     /// The seats of a part whose hosts have given this verdict. `Error` takes in `Lacking`.

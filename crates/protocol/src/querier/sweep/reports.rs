@@ -1,28 +1,63 @@
 //! Checks the relays' reports of one sweep, and finds out who is at fault for a bad one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
 
+use rand::{SeedableRng, rngs::StdRng};
 use tallyproof_registry::{AgentId, Registry, RelayId};
-use tallyproof_sketch::{Proof, Report, Witness};
+use tallyproof_sketch::{Checked, Digest, PerWitness, Proof, Report, Witness};
 
 use super::{OpenQuery, Receipts};
 use crate::{
     Time,
-    querier::{Cores, Strangers, Topology, topology::Place},
+    querier::{
+        Cores, Strangers, Topology,
+        cores::{Pending, Urgency},
+        topology::Place,
+    },
     wire::{Route, WITNESSES_PER_REPORT},
 };
 
 /// The most signatures that are verified together. One that is false wastes the whole batch, and
 /// larger ones would be hardly cheaper.
-const BATCH: usize = 4 * WITNESSES_PER_REPORT;
+const BATCH: usize = 5 * WITNESSES_PER_REPORT;
+
+/// The most batches that are being verified at a time.
+const MAX_BATCHES: usize = 64;
 
 /// The most rejected reports from one top relay and one layer that are examined in a sweep. Each
 /// layer has its own, or a relay could use them up by accusing its children.
 const MAX_EXAMINED: usize = 8;
 
+/// A host whose witness was lacking, and when that was requested.
+type Answered = (AgentId, Time);
+
+/// A report whose queries are all in the sweep.
+struct Unchecked {
+    route: Route,
+    query: PerWitness<u8>,
+    digest: PerWitness<Digest>,
+    report: Report,
+}
+
+/// Reports whose witnesses are verified together.
+#[derive(Default)]
+struct Batch {
+    reports: Vec<Unchecked>,
+    /// Those that their queries do not have yet.
+    new: BTreeSet<(u8, Witness)>,
+}
+
 pub struct Reports {
-    /// Reports that wait so that their signatures can be verified together, keyed by query.
-    unchecked: BTreeMap<usize, Vec<(Route, Report)>>,
+    /// Reports that wait so that their signatures can be verified together.
+    unchecked: VecDeque<Unchecked>,
+    /// Oldest first.
+    verifying: VecDeque<(Batch, Pending<Option<Vec<Checked>>>)>,
+    /// How many batches have been valid. No more than that are verified at once, so a forger wastes no
+    /// more work than honest relays have caused.
+    valid_batches: usize,
     /// Relays whose reports are not looked at again in this sweep.
     ignored: BTreeSet<RelayId>,
     pub proofs: Vec<Proof>,
@@ -41,6 +76,8 @@ impl Reports {
         let (unchecked, ignored, proofs, forgeries, examined) = Default::default();
         Self {
             unchecked,
+            verifying: VecDeque::new(),
+            valid_batches: 0,
             ignored,
             proofs,
             forgeries,
@@ -51,12 +88,19 @@ impl Reports {
     }
 
     /// Queues a report for `check`, unless it is malformed.
-    pub fn push(&mut self, query: usize, route: Route, report: Report, topology: &Topology) {
+    pub fn push(
+        &mut self,
+        route: Route,
+        (query, queries): (PerWitness<u8>, &[OpenQuery]),
+        report: Report,
+        topology: &Topology,
+    ) {
+        let Some(digest) = digests(&query, queries) else { return };
         let is_sound = self.is_possible((&route, 1), &report, &topology.registry)
             && route.last() == Some(&report.relay)
             && (1..=WITNESSES_PER_REPORT).contains(&report.witnesses.len());
         if is_sound && !self.is_ignored(&route) {
-            self.unchecked.entry(query).or_default().push((route, report));
+            self.unchecked.push_back(Unchecked { route, query, digest, report });
         }
     }
 
@@ -95,24 +139,23 @@ impl Reports {
     pub fn examine(
         &mut self,
         route: Route,
-        query: &OpenQuery,
+        (query, queries): (PerWitness<u8>, &[OpenQuery]),
         report: Report,
         topology: &Topology,
     ) -> Option<()> {
-        let registry = &topology.registry;
+        let (registry, digest) = (&topology.registry, digests(&query, queries)?);
         is_linked(&route, registry).then_some(())?;
         self.is_possible((&route, route.len()), &report, registry).then_some(())?;
         let signer = registry.relays.get(report.relay.index())?;
         let examined = self.examined.entry((route[0], route.len())).or_default();
         (examined.len() < MAX_EXAMINED && examined.insert(route.clone())).then_some(())?;
-        let is_signed =
-            report.is_signed_by(&signer.key, &query.digest, |it| registry.agent_key(it));
+        let is_signed = report.is_signed_by(&signer.key, &digest, |it| registry.agent_key(it));
         let is_elsewhere =
             |it: Place| !topology.routes(it.part as usize).iter().any(|it| it.starts_with(&route));
         // A relay that only passed it on may have had the host below it, in another version.
         let is_stray = route.last() == Some(&report.relay)
             && report.witnesses.iter().filter_map(|it| topology.place(it.agent)).any(is_elsewhere);
-        let proof = Proof { query_digest: query.digest, report };
+        let proof = Proof::new(digest, report);
         if is_signed && proof.holds(registry) {
             return self.ignored.insert(proof.relay()).then(|| self.proofs.push(proof));
         }
@@ -129,43 +172,81 @@ impl Reports {
     }
 
     /// Adds the witnesses of valid reports to their queries, and returns the query and host of
-    /// each that was lacking. A report with an invalid witness is rejected whole.
+    /// each that was lacking. A report with an invalid witness is rejected whole. What other threads
+    /// have yet to verify is left for the next call.
     pub fn check(
         &mut self,
         now: Time,
         queries: &mut [OpenQuery],
         receipts: &Receipts,
         cores: &Cores,
-    ) -> Vec<(usize, AgentId)> {
-        let (mut unchecked, topology) = (std::mem::take(&mut self.unchecked), &receipts.topology);
-        let batches = queries.iter_mut().filter_map(|it| Some((unchecked.remove(&it.index)?, it)));
-        let batches = cores.map(batches, |(reports, query)| {
-            (accept_in_batches(now, query, &reports, topology), reports, query)
-        });
-        let mut arrived = Vec::new();
-        for ((accepted, hosts), reports, query) in batches {
-            self.note_routes(&reports[..accepted], topology);
-            arrived.extend(hosts.into_iter().map(|it| (query.index, it)));
-            for one in reports[accepted..].chunks(1) {
-                let (route, report) = &one[0];
-                if self.is_ignored(route) {
+    ) -> Vec<(usize, Answered)> {
+        let (topology, mut arrived) = (&*receipts.topology, Vec::new());
+        // A lone query's witnesses are few, and come through every relay, so none is left for later.
+        let cores = if queries.len() > 1 { cores } else { &Cores::default() };
+        loop {
+            while self.verifying.len() < self.valid_batches.clamp(1, MAX_BATCHES)
+                && (self.verifying.is_empty() || cores.has_background())
+                && let Some(batch) = self.next_batch(queries)
+            {
+                let verify = batch.verifier(queries, &topology.registry);
+                self.verifying.push_back((batch, cores.start(Urgency::Later, verify)));
+            }
+            let done =
+                self.verifying.iter().enumerate().find_map(|(at, it)| Some((at, it.1.take()?)));
+            let Some((at, checked)) = done else { return arrived };
+            let (batch, _) = self.verifying.remove(at).expect("it was just found");
+            if let Some(checked) = checked {
+                self.valid_batches += usize::from(!batch.new.is_empty());
+                arrived.extend(self.accept(now, (batch, checked), queries, topology));
+                continue;
+            }
+            for one in batch.reports {
+                if self.is_ignored(&one.route) {
                     continue;
                 }
-                match accept(now, query, one, topology) {
-                    Some(hosts) => {
-                        self.note_routes(one, topology);
-                        arrived.extend(hosts.into_iter().map(|it| (query.index, it)));
+                let mut alone = Batch::default();
+                alone.add(one, queries);
+                match alone.verifier(queries, &topology.registry)() {
+                    Some(checked) => {
+                        arrived.extend(self.accept(now, (alone, checked), queries, topology))
                     }
-                    None => self.blame(query, route, report, receipts),
+                    None => self.blame(alone.reports.remove(0), &topology.registry),
                 }
             }
         }
-        arrived
+    }
+
+    fn next_batch(&mut self, queries: &[OpenQuery]) -> Option<Batch> {
+        let mut batch = Batch::default();
+        while batch.new.len() + WITNESSES_PER_REPORT <= BATCH
+            && let Some(next) = self.unchecked.pop_front()
+        {
+            if !self.is_ignored(&next.route) {
+                batch.add(next, queries);
+            }
+        }
+        Some(batch).filter(|it| !it.reports.is_empty())
+    }
+
+    /// Takes a valid batch. Returns the witnesses that were lacking.
+    fn accept(
+        &mut self,
+        now: Time,
+        (batch, checked): (Batch, Vec<Checked>),
+        queries: &mut [OpenQuery],
+        topology: &Topology,
+    ) -> Vec<(usize, Answered)> {
+        self.note_routes(&batch.reports, topology);
+        let insert = |((query, _), it): ((u8, Witness), Checked)| {
+            Some((query.into(), (it.agent, queries[usize::from(query)].insert(now, it, topology)?)))
+        };
+        batch.new.into_iter().zip(checked).filter_map(insert).collect()
     }
 
     /// A top relay can write any route on a reply, so only the host's own routes count.
-    fn note_routes(&mut self, valid: &[(Route, Report)], topology: &Topology) {
-        for (route, report) in valid {
+    fn note_routes(&mut self, valid: &[Unchecked], topology: &Topology) {
+        for Unchecked { route, report, .. } in valid {
             let is_own = |it: Place| topology.routes(it.part as usize).contains(route);
             if !self.have_crossed(route)
                 && topology.place(report.witnesses[0].agent).is_some_and(is_own)
@@ -178,17 +259,12 @@ impl Reports {
     /// Finds who is at fault for a report with an invalid witness. If the report's signature is
     /// valid, the relay that signed is at fault. If not, the top relay is, since an honest relay
     /// passes on only validly signed reports.
-    fn blame(&mut self, query: &OpenQuery, route: &Route, report: &Report, receipts: &Receipts) {
-        let registry = &receipts.topology.registry;
-        let agent_key = |agent| registry.agent_key(agent);
-        let is_signed = report.is_signed_by(
-            &registry.relays[report.relay.index()].key,
-            &query.digest,
-            agent_key,
-        );
+    fn blame(&mut self, Unchecked { route, digest, report, .. }: Unchecked, registry: &Registry) {
+        let key = &registry.relays[report.relay.index()].key;
+        let is_signed = report.is_signed_by(key, &digest, |it| registry.agent_key(it));
         self.ignored.insert(if is_signed { report.relay } else { route[0] });
         self.forgeries.extend((!is_signed).then(|| Route::from_iter([route[0]])));
-        let proof = Proof { query_digest: query.digest, report: report.clone() };
+        let proof = Proof::new(digest, report);
         self.proofs.extend((is_signed && proof.holds(registry)).then_some(proof));
     }
 
@@ -203,42 +279,32 @@ fn is_linked(route: &Route, registry: &Registry) -> bool {
     })
 }
 
-/// Stops at the first batch with an invalid witness. Returns how many reports came before it, and
-/// their hosts that were lacking.
-fn accept_in_batches(
-    now: Time,
-    query: &mut OpenQuery,
-    reports: &[(Route, Report)],
-    topology: &Topology,
-) -> (usize, Vec<AgentId>) {
-    let (mut accepted, mut hosts) = (0, Vec::new());
-    while accepted < reports.len() {
-        let (rest, mut size) = (&reports[accepted..], 0);
-        let fits = rest.iter().take_while(|(_, report)| {
-            size += report.witnesses.iter().filter(|it| query.should_verify(it)).count();
-            size <= BATCH
-        });
-        let batch = &rest[..fits.count()];
-        let Some(lacked) = accept(now, query, batch, topology) else { break };
-        hosts.extend(lacked);
-        accepted += batch.len();
-    }
-    (accepted, hosts)
+/// `None` if one of the queries is not in the sweep, or there are more than a report has witnesses.
+fn digests(query: &PerWitness<u8>, queries: &[OpenQuery]) -> Option<PerWitness<Digest>> {
+    (query.later.len() < WITNESSES_PER_REPORT).then_some(())?;
+    query.try_map(|it| Some(queries.get(usize::from(it))?.digest))
 }
 
-/// Takes all of `reports`, or none if any witness in them is invalid.
-fn accept(
-    now: Time,
-    query: &mut OpenQuery,
-    reports: &[(Route, Report)],
-    topology: &Topology,
-) -> Option<Vec<AgentId>> {
-    let all = reports.iter().flat_map(|(_, it)| &it.witnesses);
-    let new: BTreeSet<_> = all.filter(|witness| query.should_verify(witness)).collect();
-    let with_key =
-        |witness: &Witness| Some((*witness, topology.registry.agent_key(witness.agent)?));
-    let with_keys: Option<Vec<_>> = new.into_iter().map(with_key).collect();
-    let checked = Witness::check_all(&with_keys?, &query.digest, &mut query.rng)?;
-    let lacked = checked.into_iter().filter(|&witness| query.insert(now, witness, topology));
-    Some(lacked.map(|witness| witness.agent).collect())
+impl Batch {
+    fn add(&mut self, next: Unchecked, queries: &[OpenQuery]) {
+        let all = next.query.iter().zip(next.report.witnesses.iter().copied());
+        self.new.extend(all.filter(|(query, it)| queries[usize::from(*query)].should_verify(it)));
+        self.reports.push(next);
+    }
+
+    /// A job for any thread. It gives the new witnesses, in order, or `None` if any is invalid.
+    fn verifier(
+        &self,
+        queries: &mut [OpenQuery],
+        registry: &Arc<Registry>,
+    ) -> impl FnOnce() -> Option<Vec<Checked>> + use<> {
+        let new =
+            Vec::from_iter(self.new.iter().map(|&(at, it)| (it, queries[usize::from(at)].digest)));
+        let (registry, mut rng) = (Arc::clone(registry), StdRng::from_rng(&mut queries[0].rng));
+        move || {
+            let claim =
+                |(it, digest): (Witness, _)| Some((it, digest, registry.agent_key(it.agent)?));
+            Witness::check_all(&new.into_iter().map(claim).collect::<Option<Vec<_>>>()?, &mut rng)
+        }
+    }
 }

@@ -18,6 +18,8 @@ pub struct Followed {
     expression: String,
     pub(super) asked: Instant,
     matched: u32,
+    /// Whether it is a monitor's check that heard hosts and sampled none, and so is never saved.
+    pub(super) is_quiet: bool,
     /// The hosts that the answer lists as unheard.
     silent: [AgentSet; 2],
     /// Only a match is taken from these, since another machine may have the same key.
@@ -29,7 +31,11 @@ impl Followed {
         let Statement { id, expression, hosts, coverage, .. } = answer;
         let silent = [hosts.unheard.clone(), hosts.away.clone()];
         let (id, expression, matched) = (*id, expression.clone(), coverage.matched);
-        Self { id, expression, asked, matched, silent, doubted }
+        let is_quiet = coverage.fleet.heard > 0
+            && answer.witnesses.is_empty()
+            && answer.withheld.is_empty()
+            && answer.not_awaited.is_empty();
+        Self { id, expression, asked, matched, is_quiet, silent, doubted }
     }
 
     /// Leaves in `late` only what the record may say, and returns the record.
@@ -88,6 +94,7 @@ mod tests {
             expression: "infected".into(),
             asked: Instant::now(),
             matched: 0,
+            is_quiet: false,
             silent: [ids(unheard), Vec::new()].map(AgentSet::from_iter),
             doubted: ids(doubted).into_iter().collect(),
         }

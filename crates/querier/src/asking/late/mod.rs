@@ -34,8 +34,7 @@ const FIRST_EVIDENCE_WITH_RECORDS: u64 = 4;
 
 /// Counted from the answer. After this, the other queriers are told that its record is not coming.
 const COMING_FOR: Duration = LATE_WITHIN.saturating_add(Duration::from_millis(1500));
-/// An answer that is not in a working ledger this long after its record closed is not being saved. A
-/// monitor saves one only then, if a late match causes an event.
+/// An answer that is not in a working ledger this long after its record closed is not being saved.
 const SAVED_WITHIN: Duration = Duration::from_secs(10);
 /// How long a record waits for a ledger that cannot take it.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
@@ -113,6 +112,12 @@ impl LateRecords {
     async fn close(&self, mut answer: Followed, late: oneshot::Receiver<Box<Late>>) {
         let (id, answered) = (answer.id, Instant::now());
         let Ok(mut late) = late.await else { return };
+        let is_quiet = answer.is_quiet;
+        if is_quiet
+            && [&late.matched, &late.failed, &late.not_matched].iter().all(|it| it.is_empty())
+        {
+            return;
+        }
         if !late.not_matched.is_empty() || !late.failed.is_empty() {
             // A clone may have come to light since the answer.
             answer.doubted.extend(self.clones.doubts(answer.asked).hosts());
@@ -131,6 +136,9 @@ impl LateRecords {
         }
         if let Some(matches) = matches.clone() {
             matches.remember(&self.overlay).await;
+        }
+        if is_quiet {
+            return;
         }
         let (mut pause, closed_at) = (FIRST_PAUSE, Instant::now());
         while answered.elapsed() < GIVE_UP_AFTER {

@@ -15,7 +15,7 @@ use tallyproof_registry::AgentId;
 const LINKS_WITHIN: Duration = Duration::from_secs(2);
 /// Sweeps are far more frequent than this, unless no host can be asked at all.
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
-/// A leader that has not looked for this long may have had no majority, so that nobody could ask.
+/// A sweeper that has not looked for this long may have had no majority, so that nobody could ask.
 const LONGEST_ABSENCE: Duration = Duration::from_secs(3);
 
 /// An agent that has started, and has no leave.
@@ -80,7 +80,7 @@ impl Listening {
         self.asked(newcomer, now).is_older = true;
     }
 
-    /// Goes on from where the last leader was.
+    /// Goes on from where the last sweeper was.
     pub fn take_over(
         &mut self,
         newcomers: Vec<Newcomer>,
@@ -112,7 +112,7 @@ impl Listening {
         Finding::Alone
     }
 
-    /// Only time for which a leader has been there to be asked counts.
+    /// Only time for which a sweeper has been there to be asked counts.
     pub fn forget_lapsed(&mut self, now: Instant) {
         if self.looked_at.replace(now).is_some_and(|at| now >= at + LONGEST_ABSENCE) {
             self.newcomers.values_mut().for_each(|asked| asked.last = now);
@@ -203,7 +203,7 @@ mod tests {
     }
 
     #[test]
-    fn a_newcomer_lapses_only_while_a_leader_is_there_to_be_asked() {
+    fn a_newcomer_lapses_only_while_a_sweeper_is_there_to_be_asked() {
         let listening = &mut Listening::default();
         judge(listening, None, 100);
         let forgotten_at = [100].into_iter().chain(200..300).find(|&now_s| {
@@ -214,7 +214,7 @@ mod tests {
     }
 
     #[test]
-    fn a_new_leader_doubts_at_once_and_lets_nobody_in_by_a_sweep_from_before() {
+    fn a_new_sweeper_doubts_at_once_and_lets_nobody_in_by_a_sweep_from_before() {
         let listening = &mut Listening::default();
         listening.take_over(vec![NEWCOMER], |_| false, at(100));
         assert_eq!(silent(listening, 99, 100), [NEWCOMER]);

@@ -20,7 +20,7 @@ const MAX_SKEW_S: i64 = 60;
 #[derive(Serialize, Deserialize)]
 pub struct LastSweep {
     pub heard: LastHeard,
-    /// The hosts whose latest notice came after the sweep began, in order. Only the leader that swept
+    /// The hosts whose latest notice came after the sweep began, in order. Only the sweeper that swept
     /// can tell, and without its word the dates must do.
     pub later_notices: Option<Vec<AgentId>>,
 }
@@ -50,7 +50,7 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
-    /// `last_sweep` fetches what the leader's sweeps have heard.
+    /// `last_sweep` fetches what the sweeper's sweeps have heard.
     pub async fn take(
         presence: Arc<Presence>,
         last_sweep: impl Future<Output = Result<LastSweep, Refusal>>,

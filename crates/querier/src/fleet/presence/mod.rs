@@ -1,6 +1,6 @@
 //! Which hosts are down and which are hidden, going by their check-ins.
 //!
-//! Every querier saves its check-ins in batches, and reads everyone's. The leader sets them against
+//! Every querier saves its check-ins in batches, and reads everyone's. The sweeper sets them against
 //! its sweeps, and saves the silent hosts' states in one row, by which every querier then judges.
 
 mod check_ins;

@@ -1,4 +1,4 @@
-//! The silent hosts' states: one row of the ledger, which the leader keeps up to date.
+//! The silent hosts' states: one row of the ledger, which the sweeper keeps up to date.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -18,7 +18,7 @@ use crate::tables::{self, AMENDMENTS, DORMANT, SILENCES};
 
 const ROW: &str = "hosts";
 const RETRY_AFTER: Duration = Duration::from_secs(1);
-/// An operator's change may lose a race with the leader's.
+/// An operator's change may lose a race with the sweeper's.
 const TRIES: usize = 5;
 
 /// Adds to `change` the saving of these states.
@@ -78,14 +78,14 @@ impl Presence {
         Ok(())
     }
 
-    /// Reviews the silent hosts for as long as this querier leads. One that is cut off from the others
+    /// Reviews the silent hosts for as long as this querier is the sweeper. One that is cut off from the others
     /// can save nothing, and so ages nobody.
     pub async fn lead(self: Arc<Self>) {
         self.fleet.settled().await;
         let mut followed_at = Instant::now();
         loop {
             self.pause().await;
-            let outcome = if self.ledger.is_leader() {
+            let outcome = if self.overlay.role.is_mine() {
                 self.review(followed_at).await
             } else {
                 followed_at = Instant::now();
@@ -127,7 +127,7 @@ impl Presence {
     }
 
     /// Counts the unheard hosts of these stores as away, and returns how many they are. `audit` is
-    /// saved with the change. `last_heard` fetches what the leader's sweeps have heard.
+    /// saved with the change. `last_heard` fetches what the sweeper's sweeps have heard.
     pub async fn confirm_outage<F: Future<Output = Result<LastHeard, Refusal>>>(
         self: &Arc<Self>,
         stores: &[StoreId],
@@ -137,7 +137,7 @@ impl Presence {
         for _ in 0..TRIES {
             self.ledger.sync(ledger_deadline()).await?;
             self.refresh().await?;
-            // The leader's last review may be some seconds older than the outage.
+            // The sweeper's last review may be some seconds older than the outage.
             let sweep = last_heard().await?;
             // An old sweep would wipe out every silence that has begun since.
             let is_current = freshness::is_current();
@@ -155,7 +155,7 @@ impl Presence {
             };
             let (hosts, new) = run_blocking(confirm).await;
             if hosts == 0 {
-                let too_soon = || Refusal::unavailable("the leader has yet to sweep: try again");
+                let too_soon = || Refusal::unavailable("the sweeper has yet to sweep: try again");
                 return is_current.then_some(0).ok_or_else(too_soon);
             }
             let change = replace(audit(hosts), revision, &new);

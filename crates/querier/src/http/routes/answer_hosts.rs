@@ -7,13 +7,17 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use tallyproof_api::token::Token;
 use tallyproof_ledger::Ledger;
 use tallyproof_registry::{AgentId, Registry};
-use tallyproof_sketch::{AgentList, HostList, HostLists, HostState, Rejection};
+use tallyproof_sketch::{
+    AgentList, GroupedHosts, HostList, HostLists, HostState, Rejection, values::Shown,
+};
 use utoipa::{IntoParams, ToSchema};
 
 use super::extract::{Path, Query, Reader};
-use super::queries::no_answer;
+use super::queries::{if_allowed, no_answer};
 use super::replies::json_bytes;
 use crate::blocking::run_queued;
 use crate::deadlines::ledger_deadline;
@@ -23,7 +27,8 @@ use crate::refusal::Refusal;
 /// The export is streamed in chunks of this many rows, since a whole fleet's is tens of megabytes.
 const ROWS_PER_CHUNK: usize = 512;
 
-const COLUMNS: &str = "host,store,region,state,signed,sampled,answer\r\n";
+const COLUMNS: &str = "host,store,region,state,signed,sampled,answer";
+const VALUE_COLUMNS: &str = ",value,value_kind";
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -64,6 +69,21 @@ struct Row<'a> {
     answer: &'a str,
 }
 
+#[derive(Serialize)]
+struct WithValue<'a> {
+    #[serde(flatten)]
+    row: Row<'a>,
+    #[serde(flatten)]
+    value: Option<Shown>,
+}
+
+struct Saved {
+    lists: Vec<AgentList>,
+    grouped: Option<GroupedHosts>,
+    /// It names their hosts.
+    registry: Arc<Registry>,
+}
+
 /// List a saved answer's hosts
 ///
 /// Every host in this state. `unheard` includes `away` and `cut_off`. Answers from before evidence
@@ -78,7 +98,7 @@ pub async fn list(
     Path(id): Path,
     Query(WhichHosts { state }): Query<WhichHosts>,
 ) -> Result<Response, Refusal> {
-    let (lists, registry) = read(&ledger, &fleet, &id, Some(state)).await?;
+    let Saved { lists, registry, .. } = read(&ledger, &fleet, &id, Some(state), None).await?;
     let json = run_queued(move || serde_json::to_vec(&lists[0].named(&registry))).await;
     Ok(json_bytes(json.expect("names always encode").into()))
 }
@@ -88,6 +108,9 @@ pub async fn list(
 /// One row for each host, with `host`, `store`, `region`, `state` and `answer`. `signed` is true if
 /// the evidence has the host's own signature, and false if the row rests on the querier's word.
 /// `sampled` is true if other hosts in that state are missing.
+///
+/// If the answer has groups, and the caller may see them, each match also has its `value`. In CSV,
+/// `value_kind` then says whether that is a `string`, a `number`, other `json`, `cut`, `failed` or `unnamed`.
 #[utoipa::path(get, path = "/v1/queries/{id}/export", tag = "queries", operation_id = "export_hosts",
     params(("id" = String, Path), WhichExport),
     responses((status = 200, description = "The hosts, sorted by state and then by name.",
@@ -95,44 +118,51 @@ pub async fn list(
 pub async fn export(
     State(ledger): State<Ledger>,
     State(fleet): State<Arc<Fleet>>,
-    _: Reader,
+    Reader(token): Reader,
     Path(id): Path,
     Query(WhichExport { format, state, host }): Query<WhichExport>,
 ) -> Result<Response, Refusal> {
-    let (lists, registry) = read(&ledger, &fleet, &id, state).await?;
+    let Saved { lists, grouped, registry } =
+        read(&ledger, &fleet, &id, state, Some(&token)).await?;
+    let columns = [COLUMNS, if grouped.is_some() { VALUE_COLUMNS } else { "" }, "\r\n"].concat();
+    let grouped = grouped.map(Arc::new);
     let part = host.unwrap_or_default().to_lowercase();
     let (media_type, heading) = match format {
-        Format::Csv => ("text/csv; charset=utf-8", Some(Ok(COLUMNS.into()))),
+        Format::Csv => ("text/csv; charset=utf-8", Some(Ok(columns.into()))),
         Format::Jsonl => ("application/jsonl", None),
     };
     let chunks = lists.into_iter().flat_map(move |list| {
         let (registry, id, part) = (Arc::clone(&registry), id.clone(), part.clone());
+        let grouped = grouped.clone();
         (0..list.agents.len().div_ceil(ROWS_PER_CHUNK)).map(move |chunk| {
             let agents = list.agents.iter().skip(chunk * ROWS_PER_CHUNK).take(ROWS_PER_CHUNK);
-            let rows = agents.map(|&agent| Row::new(agent, &list, &registry, &id));
-            format
-                .write(rows.filter(|it| part.is_empty() || it.host.to_lowercase().contains(&part)))
+            let rows = agents.map(|&agent| (agent, Row::new(agent, &list, &registry, &id)));
+            let rows =
+                rows.filter(|it| part.is_empty() || it.1.host.to_lowercase().contains(&part));
+            format.write(rows, grouped.as_deref())
         })
     });
     let body = Body::from_stream(futures_util::stream::iter(heading.into_iter().chain(chunks)));
     Ok(([(header::CONTENT_TYPE, media_type)], body).into_response())
 }
 
-/// One list for `state`, or else all of them, and the registry that names their hosts.
+/// One list for `state`, or else all of them, and the groups if `values_for` may see those.
 async fn read(
     ledger: &Ledger,
     fleet: &Fleet,
     id: &str,
     state: Option<HostState>,
-) -> Result<(Vec<AgentList>, Arc<Registry>), Refusal> {
+    values_for: Option<&Token>,
+) -> Result<Saved, Refusal> {
     let evidence = ledger.evidence_to_show(id, ledger_deadline()).await?.ok_or_else(no_answer)?;
-    let registry = fleet.kept_with(id).await?.map_or_else(|| fleet.registry(), |it| it.registry);
-    // Our registry, or our release, may be older than that of the querier which answered.
-    let unreadable = |error: Rejection| {
-        Refusal::unavailable(format!(
-            "this querier cannot read the evidence: ask another ({error})"
-        ))
+    let shows_values = match values_for {
+        Some(token) => match if_allowed(ledger, token, Some(evidence.clone())).await {
+            Err(refusal) if refusal.is_temporary() => return Err(refusal),
+            checked => checked.is_ok(),
+        },
+        None => false,
     };
+    let registry = fleet.registry_for(id).await?;
     run_queued(move || {
         let saved = HostLists::from_evidence(&evidence).map_err(unreadable)?;
         let list = |&state: &HostState| {
@@ -144,9 +174,17 @@ async fn read(
             })
         };
         let states = if state.is_some() { state.as_slice() } else { saved.states() };
-        Ok((states.iter().map(list).collect::<Result<_, Refusal>>()?, registry))
+        let lists = states.iter().map(list).collect::<Result<_, Refusal>>()?;
+        let grouped =
+            if shows_values { saved.grouped(&registry).map_err(unreadable)? } else { None };
+        Ok(Saved { lists, grouped, registry })
     })
     .await
+}
+
+/// Our registry, or our release, may be older than that of the querier which answered.
+pub(super) fn unreadable(error: Rejection) -> Refusal {
+    Refusal::unavailable(format!("this querier cannot read the evidence: ask another ({error})"))
 }
 
 impl<'a> Row<'a> {
@@ -165,12 +203,17 @@ impl<'a> Row<'a> {
 }
 
 impl Format {
-    fn write<'a>(self, rows: impl Iterator<Item = Row<'a>>) -> std::io::Result<Vec<u8>> {
+    fn write<'a>(
+        self,
+        rows: impl Iterator<Item = (AgentId, Row<'a>)>,
+        grouped: Option<&GroupedHosts>,
+    ) -> std::io::Result<Vec<u8>> {
         let mut bytes = Vec::new();
         match self {
             Self::Jsonl => {
-                for row in rows {
-                    serde_json::to_writer(&mut bytes, &row)?;
+                for (agent, row) in rows {
+                    let value = grouped.and_then(|it| it.value_of(agent));
+                    serde_json::to_writer(&mut bytes, &WithValue { row, value })?;
                     bytes.push(b'\n');
                 }
             }
@@ -179,9 +222,15 @@ impl Format {
                     .has_headers(false)
                     .terminator(csv::Terminator::CRLF)
                     .from_writer(&mut bytes);
-                for row in rows {
+                for (agent, row) in rows {
                     let [host, store, region] = &[row.host, row.store, row.region].map(not_formula);
-                    csv.serialize(Row { host, store, region, ..row })?;
+                    let row = Row { host, store, region, ..row };
+                    match grouped {
+                        Some(it) => {
+                            csv.serialize((row, it.value_of(agent).map(cells).unwrap_or_default()))
+                        }
+                        None => csv.serialize(row),
+                    }?;
                 }
                 csv.flush()?;
             }
@@ -190,8 +239,20 @@ impl Format {
     }
 }
 
+/// The `value` and the `value_kind`. No JSON but a number can start like a formula.
+fn cells(shown: Shown) -> (String, &'static str) {
+    match &shown.value {
+        _ if shown.failed => (String::new(), "failed"),
+        _ if shown.unnamed => (String::new(), "unnamed"),
+        _ if shown.cut => (not_formula(&shown.label()), "cut"),
+        Value::String(text) => (not_formula(text), "string"),
+        Value::Number(number) => (number.to_string(), "number"),
+        other => (other.to_string(), "json"),
+    }
+}
+
 /// A spreadsheet would run a cell that starts like a formula, so such a cell gets an apostrophe.
-fn not_formula(name: &str) -> String {
+pub(super) fn not_formula(name: &str) -> String {
     let is_formula = name.trim_start().starts_with(['=', '+', '-', '@']);
     [if is_formula { "'" } else { "" }, name].concat()
 }
@@ -211,7 +272,7 @@ mod tests {
             sampled: false,
             answer: "00",
         };
-        let csv = Format::Csv.write([row].into_iter()).unwrap();
+        let csv = Format::Csv.write([(AgentId(0), row)].into_iter(), None).unwrap();
         let expected = "\"'=cmd(\"\"a\"\",1)\",s1,west,switched_off,false,false,00\r\n";
         assert_eq!(String::from_utf8(csv).unwrap(), expected);
     }

@@ -27,6 +27,7 @@ use crate::fleet::enroller::Enroller;
 use crate::fleet::enrolment_request::{EnrolmentRequest, REVOKED};
 use crate::fleet::registry::Fleet;
 use crate::fleet::relay_addresses;
+use crate::fleet::relay_paths::{ZONE_CHANGE, check_zone, zone_change};
 use crate::fleet::restore::mark::Mark;
 use crate::fleet::turned_away::{self, Applicant};
 use crate::http::connections::Connection;
@@ -281,8 +282,9 @@ async fn admit_relay(
 ) -> Result<Response, Refusal> {
     check_name("a relay's name", &application.name)?;
     let terms = application.terms();
-    let RelayApplication { name, address: given, key, .. } = application;
+    let RelayApplication { name, address: given, key, zone } = application;
     let known = edits.look_up("relay", &name).await?;
+    check_zone(&known.registry, zone.as_deref())?;
     let entry = |id: RelayId| &known.registry.relays[id.index()];
     let own = known.registry.relay_named(&name).filter(|&id| entry(id).key == key);
     // A relay's name cannot be reused, because saved answers and the quarantine blame relays by
@@ -310,7 +312,11 @@ async fn admit_relay(
             address
         }
     };
-    if let Some(id) = own.filter(|&id| entry(id).address == address) {
+    // The certificate may predate a change of zone too.
+    let keeps_zone = |id| {
+        zone.is_none() || action == READMIT_RELAY || known.registry.zone_of(id) == zone.as_deref()
+    };
+    if let Some(id) = own.filter(|&id| entry(id).address == address && keeps_zone(id)) {
         let (download, newest) = (downloads.begin(Member::Relay(id))?, fleet.newest());
         let certificate =
             Certificate::new(&newest.secrets.in_force, newest.registry.version, &terms);
@@ -327,6 +333,11 @@ async fn admit_relay(
         return Ok(pending());
     }
     let (edit, action, subject) = match own {
+        Some(id) if entry(id).address == address => {
+            callers::count_change()?;
+            let subject = zone_change(&name, zone.as_deref());
+            (Edit::SetZone(id, zone), ZONE_CHANGE, subject)
+        }
         Some(id) => {
             relay_addresses::note_move(ledger, &name, edits.present_version()).await?;
             let subject = format!("{name} from {} to {address}", entry(id).address);
@@ -338,7 +349,8 @@ async fn admit_relay(
                 callers::count_change()?;
             }
             let subject = format!("{name} at {address}");
-            (Edit::AddRelay { name, key, address }, action, subject)
+            let subject = zone.iter().fold(subject, |it, zone| format!("{it} in zone {zone}"));
+            (Edit::AddRelay { name, key, address, zone }, action, subject)
         }
     };
     edits.submit(&known, Pending { edit, by, action: action.into(), subject }).await?;
@@ -357,8 +369,12 @@ pub async fn repeat_move(
     if bars::last_restore(ledger)?.is_none() || !is_newer()? {
         return Ok(());
     }
-    let application =
-        RelayApplication { name: entry.name.clone(), address: address.clone(), key: entry.key };
+    let application = RelayApplication {
+        name: entry.name.clone(),
+        address: address.clone(),
+        key: entry.key,
+        zone: None,
+    };
     signer(fleet, &certificate, &application.terms()).await?;
     let known = edits.look_up("relay", &entry.name).await?;
     if !is_newer()? {

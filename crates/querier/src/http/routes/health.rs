@@ -17,6 +17,7 @@ use crate::config::QuerierConfig;
 use crate::fleet::registry::Fleet;
 use crate::fleet::restore::mark::Mark;
 use crate::http::state::AppState;
+use crate::overlay::Overlay;
 use crate::refusal::Refusal;
 
 #[derive(Serialize, ToSchema)]
@@ -28,6 +29,8 @@ pub struct QuerierStatus {
     ready: bool,
     reason: Option<String>,
     leader: Option<String>,
+    /// The querier that puts questions to the fleet, if one is in reach.
+    sweeper: Option<String>,
     /// Every querier's URL.
     queriers: Vec<String>,
     registry_version: u32,
@@ -54,21 +57,23 @@ pub async fn status(
     State(ledger): State<Ledger>,
     State(config): State<Arc<QuerierConfig>>,
     State(fleet): State<Arc<Fleet>>,
+    State(overlay): State<Arc<Overlay>>,
     _: Reader,
 ) -> Json<QuerierStatus> {
-    let (status, registry) = (ledger.saving_status(), fleet.registry());
+    let (status, newest) = (ledger.saving_status(), fleet.newest());
     let peers = &config.peers;
-    let leader = (1..).zip(peers).find(|(id, _)| Some(*id) == status.leader);
+    let name = |id| (1..).zip(peers).find(|it| Some(it.0) == id).map(|it| it.1.name.clone());
     Json(QuerierStatus {
         querier: config.name.clone(),
         version: env!("CARGO_PKG_VERSION"),
         ready: status.ready,
         reason: status.reason,
-        leader: leader.map(|(_, peer)| peer.name.clone()),
+        leader: name(status.leader),
+        sweeper: name(overlay.role.sweeper()),
         queriers: peers.iter().map(|peer| peer.url.clone()).collect(),
-        registry_version: registry.version,
+        registry_version: newest.registry.version,
         registry_version_in_force: fleet.in_force(),
-        registered: registry.registered_in(registry.version),
+        registered: newest.registered,
         saved_answers: status.answers,
         restore_unfinished: matches!(Mark::read(&ledger), Ok(Some(_))),
     })

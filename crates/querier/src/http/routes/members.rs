@@ -44,7 +44,7 @@ pub struct Host {
     /// The first registry version that no longer includes the host.
     until: Option<u32>,
     /// Its version and platform, once it has checked in.
-    #[schema(example = "0.2.0 windows-x86_64")]
+    #[schema(example = "0.3.0 windows-x86_64")]
     agent: Option<String>,
     /// Whether the leader can ask it without relays: `open`, `unconfirmed` if it has yet to say that
     /// the leader's datagrams reach it, or `closed` if a firewall blocks its own or it is down. It is

@@ -1,6 +1,7 @@
 //! The HTTPS API. Its OpenAPI document is generated from the handlers.
 
 mod access;
+mod answer_groups;
 mod answer_hosts;
 mod check_in;
 mod clones;
@@ -13,6 +14,8 @@ mod gauges;
 mod health;
 mod holidays;
 mod hosts;
+mod hunt_statement;
+mod hunts;
 mod indicators;
 mod keys;
 mod late;
@@ -27,6 +30,7 @@ mod progress;
 mod queries;
 mod question_help;
 mod questions;
+mod relay_paths;
 mod replies;
 mod restore;
 mod rollout;
@@ -107,6 +111,7 @@ fn documented() -> OpenApiRouter<AppState> {
         .routes(routes!(trend::trend))
         .routes(routes!(answer_hosts::list))
         .routes(routes!(answer_hosts::export))
+        .routes(routes!(answer_groups::list))
         .routes(routes!(question_help::facts))
         .routes(routes!(question_help::check))
         .routes(routes!(places::places).layer(DefaultBodyLimit::max(places::MAX_BODY_BYTES)))
@@ -121,6 +126,7 @@ fn documented() -> OpenApiRouter<AppState> {
         .routes(routes!(content::pieces))
         .routes(routes!(feeds::hashes).layer(DefaultBodyLimit::max(feeds::MAX_BODY_BYTES)))
         .routes(routes!(monitors::list))
+        .routes(routes!(monitors::apply).layer(DefaultBodyLimit::max(monitors::MAX_SET_BYTES)))
         .routes(routes!(monitors::show, monitors::set, monitors::delete))
         .routes(routes!(monitors::excuse))
         .routes(routes!(lists::list))
@@ -131,9 +137,18 @@ fn documented() -> OpenApiRouter<AppState> {
         .routes(routes!(feeds::lists).layer(DefaultBodyLimit::max(feeds::MAX_BODY_BYTES)))
         .routes(routes!(monitors::history))
         .routes(routes!(monitors::test))
+        .routes(routes!(hunts::list))
+        .routes(routes!(hunts::show, hunts::begin, hunts::stop))
+        .routes(routes!(hunts::hosts))
+        .routes(routes!(hunts::values))
+        .routes(routes!(hunts::rows))
+        .routes(routes!(hunt_statement::sign))
+        .routes(routes!(hunts::call).layer(DefaultBodyLimit::max(hunts::MAX_CALL_BYTES)))
         .routes(routes!(fleet::registry))
         .routes(routes!(fleet::relays, enrol::relay))
         .routes(routes!(members::remove_relay))
+        .routes(routes!(relay_paths::set_zone))
+        .routes(routes!(relay_paths::extra_paths))
         .routes(routes!(hosts::list, enrol::agent))
         .routes(routes!(notices::notice))
         .routes(routes!(clones::list, clones::report))
@@ -161,7 +176,10 @@ fn documented() -> OpenApiRouter<AppState> {
                 .layer(DefaultBodyLimit::max(rollout::MAX_BODY_BYTES)),
         )
         .routes(routes!(rollout::show))
-        .routes(routes!(outages::list, outages::confirm))
+        .routes(
+            routes!(outages::list, outages::confirm)
+                .layer(DefaultBodyLimit::max(outages::MAX_BODY_BYTES)),
+        )
         .routes(routes!(holidays::list))
         .routes(
             routes!(holidays::set, holidays::cancel)
@@ -189,6 +207,7 @@ fn documented() -> OpenApiRouter<AppState> {
         .routes(routes!(access::audit))
         .routes(routes!(streams::answers))
         .routes(routes!(streams::events))
+        .routes(routes!(streams::hunts))
         .routes(routes!(streams::audit))
         .routes(routes!(health::status))
         .routes(routes!(health::healthz))

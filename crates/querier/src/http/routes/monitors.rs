@@ -7,18 +7,25 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use serde::Deserialize;
-use tallyproof_api::monitor::{Excuse, Monitor, MonitorHistory, Monitors, NewMonitor};
+use tallyproof_api::monitor::{
+    AppliedMonitors, Excuse, Monitor, MonitorHistory, MonitorSet, Monitors, NewMonitor,
+};
 use tallyproof_ledger::Ledger;
 use utoipa::IntoParams;
 
 use super::extract::{Admin, Analyst, Body, Path, Query, Reader, bearer, check_name};
 use super::question_help::FactNames;
 use crate::access::tokens::TokenStore;
+use crate::blocking::{run_blocking, run_queued};
 use crate::fleet::registry::Fleet;
-use crate::monitors;
+use crate::monitors::listing::Listing;
 use crate::monitors::stored::KEPT_CHECKS;
 use crate::monitors::webhook::Webhooks;
+use crate::monitors::{self, edits};
 use crate::refusal::Refusal;
+
+/// Room for as many monitors as there can be, each with the longest question.
+pub const MAX_SET_BYTES: usize = 8 << 20;
 
 const NAME: &str = "a monitor's name";
 
@@ -31,12 +38,43 @@ pub struct Latest {
 
 /// List monitors
 #[utoipa::path(get, path = "/v1/monitors", tag = "monitors", operation_id = "list_monitors",
-    responses((status = 200, description = "All monitors.", body = Monitors)))]
+    params(Listing),
+    responses((status = 200, description = "All monitors, or one page of them.", body = Monitors)))]
 pub async fn list(
     State(ledger): State<Ledger>,
     Reader(token): Reader,
+    Query(listing): Query<Listing>,
 ) -> Result<Json<Monitors>, Refusal> {
-    Ok(Json(Monitors { monitors: monitors::list(&ledger, token.role)? }))
+    run_queued(move || listing.page(&ledger, token.role)).await.map(Json)
+}
+
+/// Create or replace many monitors
+///
+/// Each is set as by a PUT, unless it has these settings already, so the same call again changes
+/// nothing. If one is not valid or not allowed, none is changed. After a 503, some may have been:
+/// call again. Needs the analyst role.
+#[utoipa::path(post, path = "/v1/monitors", tag = "monitors", operation_id = "apply_monitors",
+    request_body = MonitorSet,
+    responses((status = 200, description = "What has changed.", body = AppliedMonitors)))]
+pub async fn apply(
+    State(ledger): State<Ledger>,
+    State(tokens): State<Arc<TokenStore>>,
+    State(names): State<FactNames>,
+    Analyst(token): Analyst,
+    Body(set): Body<MonitorSet>,
+) -> Result<Json<AppliedMonitors>, Refusal> {
+    let check = |name: &String| check_name(&format!("{NAME}, unlike `{name:.80}`,"), name);
+    set.monitors.keys().try_for_each(check)?;
+    let mut applied = monitors::apply::apply(&ledger, tokens, &token, set.clone()).await?;
+    let known = names.read().await;
+    let with_doubts = move || {
+        for name in applied.created.iter().chain(&applied.replaced) {
+            let doubts = known.doubts_about(&set.monitors[name].expression);
+            applied.warnings.extend((!doubts.is_empty()).then(|| (name.clone(), doubts)));
+        }
+        applied
+    };
+    Ok(Json(run_blocking(with_doubts).await))
 }
 
 /// Describe a monitor
@@ -72,7 +110,7 @@ pub async fn set(
     Body(new): Body<NewMonitor>,
 ) -> Result<Json<Monitor>, Refusal> {
     check_name(NAME, &name)?;
-    let monitor = monitors::set(&ledger, &tokens, &token, &name, new).await?;
+    let monitor = edits::set(&ledger, &tokens, &token, &name, new).await?;
     Ok(Json(with_doubts(monitor, &names).await))
 }
 
@@ -80,7 +118,7 @@ pub async fn set(
 /// shows that its facts exist, and brings the other warnings.
 async fn with_doubts(mut monitor: Monitor, names: &FactNames) -> Monitor {
     if monitor.last_check.as_ref().is_none_or(|check| check.reason.is_some()) {
-        let mut doubts = names.doubts_about(&monitor.expression).await;
+        let mut doubts = names.read().await.doubts_about(&monitor.expression);
         doubts.retain(|doubt| !monitor.warnings.contains(doubt));
         monitor.warnings.extend(doubts);
     }
@@ -99,7 +137,7 @@ pub async fn delete(
     Path(name): Path,
 ) -> Result<StatusCode, Refusal> {
     check_name(NAME, &name)?;
-    monitors::delete(&ledger, &token, &name).await?;
+    edits::delete(&ledger, &token, &name).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -118,7 +156,7 @@ pub async fn excuse(
     Body(excuse): Body<Excuse>,
 ) -> Result<Json<Monitor>, Refusal> {
     check_name(NAME, &name)?;
-    monitors::excuse(&ledger, fleet, &token, &name, excuse).await?;
+    edits::excuse(&ledger, fleet, &token, &name, excuse).await?;
     monitors::show(&ledger, token.role, &name).await.map(Json)
 }
 

@@ -24,6 +24,9 @@ pub struct Confirmation {
     stores: Vec<String>,
 }
 
+/// Room for the names of all the stores of a large fleet.
+pub const MAX_BODY_BYTES: usize = 1 << 20;
+
 /// List the stores that are silent, or have hosts cut off
 #[utoipa::path(get, path = "/v1/outages", tag = "fleet", operation_id = "list_outages",
     responses((status = 200, description = "The stores.", body = Outages)))]

@@ -19,7 +19,7 @@ use crate::refusal::Refusal;
 use crate::tables::encode;
 
 const LOOK_EVERY: Duration = Duration::from_millis(80);
-/// The last figures are repeated if no newer ones come, as when the leader is far or lost.
+/// The last figures are repeated if no newer ones come, as when the sweeper is far or lost.
 const SEND_EVERY: Duration = Duration::from_millis(120);
 /// A client that falls further behind misses some progress, but never its answer.
 const MAX_UNSENT: usize = 16;

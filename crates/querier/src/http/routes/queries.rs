@@ -68,6 +68,10 @@ pub struct Ask {
     /// is none.
     #[serde(default)]
     only_if_saved: bool,
+    /// With an Idempotency-Key: if too few queriers are in reach to check the key or to save, reply
+    /// with a count that is not saved, instead of 503. At most one answer is ever saved under the key.
+    #[serde(default)]
+    even_if_unsaved: bool,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -186,7 +190,8 @@ async fn begin(
             AskOptions { patience, since_s: ask.since_s, ..AskOptions::grouped_by(group_by) },
         ),
         asker: token.name.clone(),
-        idempotency_key: idempotency_key(headers)?,
+        idempotency_key: idempotency_key(headers)?
+            .map(|text| pipeline::IdempotencyKey { text, even_if_unsaved: ask.even_if_unsaved }),
         only_if_saved: ask.only_if_saved,
         watched,
         received,

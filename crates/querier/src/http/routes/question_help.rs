@@ -76,12 +76,20 @@ impl FromRef<AppState> for FactNames {
     }
 }
 
+/// The facts that were known at one moment.
+pub struct KnownFacts(Vec<String>);
+
 impl FactNames {
-    async fn unknown_in(&self, question: &Question) -> Vec<Unknown> {
-        let known = known(self).await;
-        let unknown = question.names().iter().filter(|name| !known.contains_key(*name));
+    pub async fn read(&self) -> KnownFacts {
+        KnownFacts(known(self).await.into_keys().collect())
+    }
+}
+
+impl KnownFacts {
+    fn unknown_in(&self, question: &Question) -> Vec<Unknown> {
+        let unknown = question.names().iter().filter(|name| !self.0.contains(name));
         let describe = |name: &String| {
-            let nearest = nearest(name, known.keys().map(String::as_str));
+            let nearest = nearest(name, self.0.iter().map(String::as_str));
             let warning = explain::unknown_fact(name, nearest);
             Unknown { name: name.clone(), nearest: nearest.map(Into::into), warning }
         };
@@ -89,9 +97,9 @@ impl FactNames {
     }
 
     /// What `/v1/check` says of a valid expression, in sentences.
-    pub async fn doubts_about(&self, expression: &str) -> Vec<String> {
+    pub fn doubts_about(&self, expression: &str) -> Vec<String> {
         let Ok(question) = Question::compile(expression) else { return Vec::new() };
-        let unknown = self.unknown_in(&question).await.into_iter().map(|it| it.warning);
+        let unknown = self.unknown_in(&question).into_iter().map(|it| it.warning);
         unknown.chain(lint(expression).warnings).collect()
     }
 }
@@ -118,7 +126,7 @@ pub async fn check(
 ) -> Result<Json<Checked>, Refusal> {
     let question = Question::compile(&draft.expression)?;
     indicators::check(&names.ledger, &question).await?;
-    let unknown = names.unknown_in(&question).await;
+    let unknown = names.read().await.unknown_in(&question);
     let Lint { mut warnings, fixed } = lint(&draft.expression);
     warnings.extend(lists::check(&names.ledger, &question).await?.warnings);
     Ok(Json(Checked { unknown, warnings, fixed }))

@@ -66,7 +66,14 @@ pub async fn spare_relays(
     let needed = registry.stores[store.index()].relays.len().max(1);
     let mut best = choose(&registry, store, &quarantined, &accused);
     best.truncate(RELAYS_PINGED);
-    let chosen = overlay.running(best, needed, (needed, received + CHOOSE_WITHIN)).await?;
+    let spread = |relays: &mut [RelayId]| {
+        let is_welcome =
+            |it: &RelayId| !registry.shunned.contains(&(store, *it)) && !accused.contains(it);
+        let welcome = relays.partition_point(is_welcome);
+        registry.spread_over_zones(&mut relays[..welcome], needed, needed);
+    };
+    spread(&mut best);
+    let mut chosen = overlay.running(best, needed, (needed, received + CHOOSE_WITHIN)).await?;
     if chosen.len() < needed {
         return Err(Refusal::conflict(format!(
             "{name} needs {needed} other relays, and {} can take it and answer pings: \
@@ -74,6 +81,7 @@ pub async fn spare_relays(
             chosen.len()
         )));
     }
+    spread(&mut chosen);
     Ok(Json(StoreRelays { relays: names(&registry, &chosen[..needed]) }))
 }
 

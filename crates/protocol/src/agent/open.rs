@@ -1,0 +1,91 @@
+//! The sweeps that an agent has evaluated, and may still be asked about.
+
+use std::{
+    collections::VecDeque,
+    ops::{Index, IndexMut},
+    rc::Rc,
+};
+
+use smallvec::SmallVec;
+use tallyproof_sketch::{Verdicts, Witness};
+
+use super::{MAX_OPEN_SWEEPS, SLOTS, allowance::Allowance, cache::OpenedSweep, values::OwnValue};
+use crate::{Time, replay_window::least_needed, tuning::TUNING, wire::SweepId};
+
+/// As many as a busy fleet has open.
+const USUAL_OPEN_SWEEPS: usize = 14;
+
+/// A sweep that this agent has evaluated. The verdicts stay fixed even if the facts change.
+pub struct OpenSweep {
+    pub id: SweepId,
+    pub opened: Rc<OpenedSweep>,
+    pub opened_at: Time,
+    pub verdicts: Verdicts,
+    pub values: Box<[OwnValue]>,
+    /// By slot, a bit for each poll that it has answered, chosen by the collector and the attempt.
+    /// If two collectors share their bits, the relay asks the hosts itself.
+    pub polls: [u64; SLOTS],
+    /// What it has signed, by query. Each of its relays asks for the same witness.
+    pub signed: Vec<(u8, Witness)>,
+    /// By slot.
+    pub receipts: [Allowance; SLOTS],
+    pub witnesses: [Allowance; SLOTS],
+    pub texts: [Allowance; SLOTS],
+}
+
+/// Oldest first.
+#[derive(Default)]
+pub struct OpenSweeps {
+    /// Each one's ID and `opened_at`. They are stored inline, so that a search misses no CPU cache.
+    heads: SmallVec<[(SweepId, Time); USUAL_OPEN_SWEEPS]>,
+    sweeps: VecDeque<OpenSweep>,
+}
+
+impl OpenSweeps {
+    pub fn position(&self, id: SweepId) -> Option<usize> {
+        self.heads.iter().rposition(|it| it.0 == id)
+    }
+
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &OpenSweep> {
+        self.sweeps.iter()
+    }
+
+    pub fn last(&self) -> Option<&OpenSweep> {
+        self.sweeps.back()
+    }
+
+    /// Returns its position.
+    pub fn push(&mut self, sweep: OpenSweep) -> usize {
+        self.heads.push((sweep.id, sweep.opened_at));
+        self.sweeps.reserve_exact(1);
+        self.sweeps.push_back(sweep);
+        self.heads.len() - 1
+    }
+
+    /// Drops one that is too old, or that leaves no room for another.
+    pub fn expire(&mut self, now: Time) -> Option<SweepId> {
+        let at = if now - self.heads.first()?.1 > TUNING.sweep_lifetime {
+            0
+        } else {
+            // Only queriers can start runs, so few stay open even if all are needed.
+            (self.heads.len() >= MAX_OPEN_SWEEPS).then_some(())?;
+            least_needed(self.sweeps.iter().map(|it| it.opened.signed.sweep.serial))?
+        };
+        self.sweeps.remove(at);
+        Some(self.heads.remove(at).0)
+    }
+}
+
+impl Index<usize> for OpenSweeps {
+    type Output = OpenSweep;
+
+    fn index(&self, at: usize) -> &OpenSweep {
+        &self.sweeps[at]
+    }
+}
+
+impl IndexMut<usize> for OpenSweeps {
+    fn index_mut(&mut self, at: usize) -> &mut OpenSweep {
+        &mut self.sweeps[at]
+    }
+}

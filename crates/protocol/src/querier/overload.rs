@@ -1,0 +1,84 @@
+//! Whether the fleet has been asked too much. That is the only reason to refuse a question that has run.
+
+use std::time::Duration;
+
+use crate::{Time, tuning::TUNING};
+
+/// Each stage includes the ones before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stage {
+    /// Replies that answers need come later than losses explain.
+    Late,
+    /// They lag, with several queries open.
+    Crowded,
+    /// That has spoiled an answer.
+    Overloaded,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Extent {
+    FewStores,
+    /// Under a fifth of the stores.
+    SomeStores,
+    #[default]
+    Fleet,
+}
+
+#[derive(Default)]
+pub struct Overload {
+    /// By stage, until when the fleet is working off what brought it there.
+    until: [Option<Time>; 3],
+    /// When the latest sweep began that met no backlog.
+    kept_up_at: Time,
+    /// Whether answers are known to be spoiled by something other than the load.
+    is_ruled_out: bool,
+    /// Who was late, when that last spoiled an answer.
+    pub extent: Extent,
+}
+
+impl Overload {
+    /// What has been sent since a reply that is this late is in the same queue, unless a later sweep has kept up.
+    pub fn note(&mut self, now: Time, started_at: Time, stage: Stage, lag: Duration) {
+        let stage = if started_at < self.kept_up_at { Stage::Late } else { stage };
+        for until in &mut self.until[..=stage as usize] {
+            *until = Some(now + lag / 2).max(*until);
+        }
+    }
+
+    pub fn note_kept_up(&mut self, started_at: Time) {
+        let until = &mut self.until[Stage::Overloaded as usize];
+        (*until, self.kept_up_at) = (until.map(|it| it.min(started_at)), started_at);
+    }
+
+    /// A lone query was spoiled too. That holds until a sweep is sound.
+    pub fn rule_out(&mut self, is_ruled_out: bool) {
+        self.is_ruled_out = is_ruled_out;
+    }
+
+    /// Hosts that have not even replied late explain the spoiled answers, so sweeps need no spacing.
+    pub fn forget(&mut self, now: Time) {
+        self.until[Stage::Overloaded as usize].take_if(|it| now - *it > TUNING.sweep_lifetime / 2);
+    }
+
+    pub fn until(&self, stage: Stage) -> Time {
+        self.until[stage as usize].unwrap_or_default()
+    }
+
+    /// Whether it was at this stage so lately that lateness most likely means the same again.
+    pub fn was_lately(&self, stage: Stage, now: Time) -> bool {
+        self.until[stage as usize].is_some_and(|at| now - at < TUNING.listen_for)
+    }
+
+    /// Whether the load explains what a sweep lacks that began at this time.
+    pub fn explains(&self, started_at: Time) -> bool {
+        started_at < self.until(Stage::Crowded) && !self.is_ruled_out
+    }
+
+    /// Whether spacing the sweeps has not helped. Relays can fake overload, so a lone query must then show
+    /// whether the load is the cause.
+    pub fn needs_a_test(&self, now: Time) -> bool {
+        !self.is_ruled_out
+            && self.was_lately(Stage::Overloaded, now)
+            && self.until(Stage::Overloaded) - self.kept_up_at > TUNING.sweep_lifetime + TUNING.lag
+    }
+}

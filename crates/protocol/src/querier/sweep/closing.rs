@@ -1,0 +1,256 @@
+//! The closing rule: for how long an answer waits, and why.
+//!
+//! A late host has so far sent the same bytes as a dead one. So each part is given a fixed patience, and
+//! whoever comes after that goes into the late record.
+
+use std::time::Duration;
+
+use tallyproof_sketch::WaitedFor;
+
+use super::{
+    OpenQuery, OpenSweep,
+    flow::{Flow, Phase},
+};
+use crate::{Time, tuning::TUNING, wire::Seats};
+
+/// A count of up to this many is over 15% out if it lacks one match.
+const SMALL_COUNT: u32 = 5;
+
+/// A far store that is silent gets this many round trips, if that is longer than the long patience.
+const TRIPS: u32 = 4;
+
+/// Each answer takes a few milliseconds in a large sweep, and too many at once would let the socket overflow.
+const ANSWERS_PER_TICK: usize = 8;
+
+/// How patient one query is.
+#[derive(Clone, Copy)]
+pub struct Terms {
+    /// How late a host may be that has never been late before.
+    pub patience: Duration,
+    /// No news, and no patience, prolongs a wait beyond this.
+    pub last_moment: Time,
+    pub deadline: Time,
+}
+
+impl OpenSweep {
+    /// Until when to wait for those hosts of a part that are `missing`, and why.
+    pub(super) fn wait(&self, flow: &Flow, missing: Seats, terms: Terms) -> (Time, WaitedFor) {
+        let (outlook, long) = (&flow.outlook, TUNING.long_patience);
+        let (expected, resting) = (flow.expected & missing, flow.resting & missing);
+        let mut longest = (Time::default(), WaitedFor::Replies);
+        let mut allow =
+            |until, reason| longest = std::cmp::max_by_key(longest, (until, reason), |it| it.0);
+        let late_by = |it| flow.late_at(it).min(terms.last_moment);
+        // The first silence is always sat out in full.
+        let silent_for = |it| (flow.news_at + it).min(terms.last_moment.max(flow.due_at() + it));
+
+        if !(flow.absent & missing).is_empty() {
+            let asked_once = flow.return_at.min(terms.last_moment.max(flow.due_at()));
+            allow(asked_once + TUNING.longest_pause, WaitedFor::MissingHosts);
+        }
+        // Neighbours seldom crash together, and the more of the tolerance they use, the more they matter.
+        let weight = |hosts: Seats| (hosts.len() as f64 / self.tolerated.max(1) as f64).min(1.0);
+        let are_few_silent = self.survey.silent <= (self.flows.len() / 10).max(2);
+        let sought =
+            if outlook.is_fragile && are_few_silent { terms.last_moment } else { Time::default() };
+        if !resting.is_empty() {
+            let share = (long + outlook.trip).mul_f64(weight(resting)).saturating_sub(outlook.trip);
+            allow(silent_for(share).min(flow.bulk_at + share), WaitedFor::MissingHosts);
+            // With nobody heard there is no count, so nothing is lost by waiting.
+            if self.heard == 0 {
+                allow(sought, WaitedFor::SilentStores);
+            }
+        }
+        if expected.is_empty() {
+            return longest;
+        }
+        allow(self.tried_at(flow, terms.last_moment), WaitedFor::MissingHosts);
+        let together = (expected.len() - 1) as f64 / (2 * TUNING.few_hosts) as f64;
+        allow(
+            silent_for(long.mul_f64((together + weight(expected)).min(1.0))),
+            WaitedFor::MissingHosts,
+        );
+        // A part that was late may be behind a queue, which its repeats meet too.
+        allow(
+            silent_for(
+                (flow.news_at - flow.due_at())
+                    .min(flow.sample.unwrap_or_default())
+                    .mul_f64(0.5)
+                    .min(long),
+            ),
+            WaitedFor::MissingHosts,
+        );
+        // Where hosts are often slow, so are links, and a slow host's first try may meet an outage.
+        let retry = match terms.patience == TUNING.wary_patience {
+            true => TUNING.longest_pause * 3 / 2 - outlook.slack,
+            false => Duration::ZERO,
+        };
+        allow(late_by(terms.patience + retry), WaitedFor::MissingHosts);
+        if !(expected & outlook.slow).is_empty() {
+            let is_very_slow = !(expected & outlook.very_slow).is_empty();
+            allow(
+                if is_very_slow { terms.last_moment } else { late_by(long) },
+                WaitedFor::SlowHosts,
+            );
+        }
+        if flow.lacks_most() {
+            // If nobody at all is heard, it may be the querier's own link that is out.
+            let own_link = if self.heard == 0 { TUNING.wary_patience } else { Duration::ZERO };
+            allow(silent_for(long + own_link), WaitedFor::SilentStores);
+            if are_few_silent {
+                allow(
+                    sought.max(flow.due_at() + TRIPS * outlook.trip).min(terms.deadline),
+                    WaitedFor::SilentStores,
+                );
+            }
+        }
+        longest
+    }
+
+    /// When every relay has had the time for two tries. No host is given up on the word of one relay, even
+    /// after the last moment. A primary that gathers receipts early can shorten its part's trip, but not the fleet's.
+    fn tried_at(&self, flow: &Flow, last_moment: Time) -> Time {
+        let trip = flow.outlook.trip.max(self.median_trip) + TUNING.shortest_pause;
+        match flow.phase {
+            Phase::Stragglers { since, shared_since } => {
+                (since + trip).min(last_moment).max(shared_since + trip + TUNING.shortest_pause)
+            }
+            Phase::Shared { since } if flow.expected.len() > TUNING.few_hosts => since + trip,
+            Phase::Shared { since } => (since + trip).max(last_moment),
+            Phase::Unasked | Phase::Primary => flow.due_at() + TUNING.long_patience,
+        }
+    }
+
+    /// When a part's missing witnesses are given up. Their hosts have only just been heard, so they are
+    /// not dead.
+    pub(super) fn witnesses_given_up_at(&self, flow: &Flow, last_moment: Time) -> Time {
+        let (testimony, trip) = (&flow.testimony, flow.outlook.trip);
+        let is_ahead = !(testimony.seats() & testimony.asked_ahead).is_empty();
+        let due_at = if is_ahead {
+            flow.news_at.max(testimony.requested_at)
+        } else {
+            testimony.requested_at + trip
+        };
+        // A host that alone is missing has more likely crashed since, or will never sign.
+        let is_alone = testimony.owed.len() == 1 && (testimony.seats() & flow.overdue).is_empty();
+        let has_routes = !flow.outlook.is_fragile || !testimony.testified.is_empty();
+        let patience =
+            if is_alone && has_routes { TUNING.wary_patience } else { TUNING.long_patience };
+        let patience = (patience + TUNING.longest_pause).max((TRIPS - 1) * trip);
+        (testimony.news_at + patience).min(last_moment).max(due_at + patience)
+    }
+
+    /// What a query waits for in one part, and until when.
+    pub(super) fn wait_in(&self, part: usize, query: &OpenQuery) -> (Time, WaitedFor) {
+        let (flow, own) = (&self.flows[part], query.request.prompt.options.patience);
+        let missing = (flow.expected | flow.absent) - self.receipts.bypassed[part];
+        let terms = query.terms(own.unwrap_or(self.terms.patience));
+        self.wait(flow, missing, terms)
+    }
+
+    /// The same for the further wait of a count so small that it would be wrong without one host.
+    fn hope_in(&self, part: usize, query: &OpenQuery) -> Time {
+        let flow = &self.flows[part];
+        let missing =
+            (flow.expected & query.request.scope.seats[part]) - self.receipts.bypassed[part];
+        let patience = query.request.prompt.options.patience.unwrap_or(TUNING.long_patience);
+        match (missing & flow.outlook.very_slow).is_empty() {
+            true => self.wait(flow, missing, query.terms(patience)).0,
+            false => query.request.deadline,
+        }
+    }
+
+    pub(super) fn wait_for_receipts(&self, now: Time, query: &OpenQuery) -> Option<WaitedFor> {
+        let waits =
+            self.short.iter().filter(|&&it| query.waits_for(it)).map(|&it| self.wait_in(it, query));
+        waits.into_iter().find(|it| now < it.0).map(|it| it.1)
+    }
+
+    fn waits_for_witnesses(&self, now: Time, query: &OpenQuery) -> bool {
+        let part = |agent| self.receipts.topology.place(agent).map(|it| it.part as usize);
+        let is_given_up =
+            |it: usize| self.witnesses_given_up_at(&self.flows[it], query.last_moment) <= now;
+        let is_excused = |it: usize| !query.waits_for(it) && self.usually_done_at <= now;
+        !query.has_enough_matches(|it| part(it).is_none_or(is_given_up))
+            || !query
+                .has_enough_others(|it| part(it).is_none_or(|it| is_given_up(it) || is_excused(it)))
+    }
+
+    /// An answer that cannot be verified loses nothing by waiting. It does while late replies keep coming,
+    /// and for witnesses at least until the last moment.
+    fn wait_while_spoiled(&self, now: Time, query: &OpenQuery) -> Option<WaitedFor> {
+        let is_catching_up = self.is_catching_up(now);
+        let parts = self.short.iter().filter(|&&it| query.waits_for(it));
+        if is_catching_up
+            && parts.map(|&it| self.flows[it].expected.len()).sum::<usize>() > self.tolerated
+        {
+            Some(WaitedFor::MissingHosts)
+        } else {
+            let has_time = is_catching_up || now < query.last_moment;
+            (has_time && query.lacks_many_witnesses()).then_some(WaitedFor::Witnesses)
+        }
+    }
+
+    /// What a query still waits for.
+    fn waits_for(&self, now: Time, query: &OpenQuery) -> Option<WaitedFor> {
+        let is_hoping = || {
+            query.matched <= SMALL_COUNT
+                && self.short.iter().any(|&it| now < self.hope_in(it, query))
+        };
+        (self.wait_for_receipts(now, query))
+            .or_else(|| self.direct.holds_up(query).then_some(WaitedFor::DirectPath))
+            .or_else(|| self.waits_for_witnesses(now, query).then_some(WaitedFor::Witnesses))
+            .or_else(|| query.groups.as_ref()?.holds_up(now).then_some(WaitedFor::Values))
+            .or_else(|| is_hoping().then_some(WaitedFor::SmallCount))
+            .or_else(|| self.wait_while_spoiled(now, query))
+    }
+
+    /// Like [`Self::ended_wait`], if this tick has already `given` so many answers.
+    pub fn answer_due(&mut self, now: Time, index: usize, given: usize) -> Option<WaitedFor> {
+        let (ended, query) = (self.ended_wait(now, index), &mut self.queries[index]);
+        query.waited_for =
+            ended.map(|it| query.waited_for.filter(|_| it != WaitedFor::Deadline).unwrap_or(it));
+        let has_time = given < ANSWERS_PER_TICK || self.tick == super::TICK;
+        query.waited_for.filter(|_| has_time || query.request.deadline <= now)
+    }
+
+    /// `Some` once the query is to be answered, with the wait that was the last to end. Call it after each tick.
+    fn ended_wait(&mut self, now: Time, index: usize) -> Option<WaitedFor> {
+        let query = &self.queries[index];
+        match self.waits_for(now, query) {
+            Some(_) => (query.request.deadline <= now).then_some(WaitedFor::Deadline),
+            None => {
+                let before = Time::from(now - self.tick.into());
+                let ran_out = self.waits_for(before, query);
+                let direct = self.direct.has_just_given_up(query).then_some(WaitedFor::DirectPath);
+                Some(ran_out.or(direct).unwrap_or_default())
+            }
+        }
+    }
+
+    /// Whether a query that must be answered now has had its time. No late witness makes it
+    /// incomplete after the last moment, or relays could arrange that.
+    pub fn is_complete(&self, now: Time, query: &OpenQuery) -> bool {
+        let has_waited = self.wait_for_receipts(now, query).is_none()
+            && (now >= query.last_moment || !self.waits_for_witnesses(now, query));
+        has_waited && self.direct.is_complete(query, &self.receipts)
+    }
+}
+
+impl OpenQuery {
+    pub(super) fn terms(&self, patience: Duration) -> Terms {
+        Terms { patience, last_moment: self.last_moment, deadline: self.request.deadline }
+    }
+}
+
+impl OpenSweep {
+    /// Whether one host in a thousand was overdue, in several stores, and no queue explains that.
+    /// No one stolen agent can arrange that.
+    pub fn had_many_slow_hosts(&self) -> bool {
+        let flows = self.flows.iter().filter(|it| !it.overdue.is_empty());
+        let mut stores = flows.clone().map(|it| it.outlook.store);
+        flows.map(|it| it.overdue.len().min(TUNING.few_hosts)).sum::<usize>() * 1000 > self.heard
+            && self.queue() < Some(TUNING.queueing)
+            && stores.next().is_some_and(|first| stores.any(|it| it != first))
+    }
+}

@@ -1,0 +1,235 @@
+//! What a sweep shows of the fleet's load.
+
+use std::time::Duration;
+
+use super::{Flow, OpenQuery, OpenSweep, quantile};
+use crate::{
+    Time,
+    querier::{
+        fleet_state::FleetState,
+        overload::{Extent, Stage},
+    },
+    tuning::TUNING,
+};
+
+/// So few stores cannot hold up the next sweep, unless they have most of the hosts or have lately been late.
+const FEW_STORES: usize = 4;
+
+/// Who still has so much of a sweep to do that its answers could not be verified without that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Busy {
+    Nobody,
+    FewStores,
+    Fleet,
+}
+
+impl OpenSweep {
+    /// Call it after each tick and its answers.
+    pub fn weigh_load(&mut self, now: Time, fleet: &mut FleetState) {
+        let busy = self.who_is_busy(now, fleet);
+        let was = std::mem::replace(&mut self.busy, busy);
+        if was == Busy::Fleet && busy < was {
+            fleet.limits.busy_for = now - (self.started_at + self.spread);
+        }
+        if busy == Busy::Nobody
+            && busy < was
+            && self.survey.pending + self.survey.resting <= self.tolerated
+            && !self.is_lagging()
+        {
+            fleet.overload.note_kept_up(self.started_at);
+        }
+    }
+
+    fn who_is_busy(&self, now: Time, fleet: &FleetState) -> Busy {
+        let survey = &self.survey;
+        let may_come = !self.awaited.is_empty() || self.is_catching_up(now);
+        let is_pending = survey.pending > self.tolerated && may_come;
+        if now < self.started_at + self.spread + self.median_trip
+            || (is_pending && (survey.pending_stores > FEW_STORES || self.lacks_most()))
+            || (survey.lacks_many_receipts() && may_come)
+            || (survey.is_stalled && now - self.started_at < TUNING.long_patience)
+            || (survey.lacks_many_witnesses(fleet.limits.is_narrowed()) && !self.is_answered())
+        {
+            Busy::Fleet
+        } else if is_pending && fleet.overload.was_lately(Stage::Late, now) {
+            Busy::FewStores
+        } else {
+            Busy::Nobody
+        }
+    }
+
+    /// The queue that its later flows met. Loss delays many flows too, but never nearly all of them, nor the
+    /// later ones more than the first, beyond what chance explains. A queue that has overflowed shows only as silence.
+    pub fn queue(&self) -> Option<Duration> {
+        let delay = |it: &Flow| {
+            let silence = it.lacks_most().then_some(TUNING.long_patience);
+            it.sample.map(|sample| sample.saturating_sub(it.outlook.trip)).or(silence)
+        };
+        let mut flows = Vec::from_iter(
+            self.flows.iter().filter_map(|it| Some((it.outlook.asked_at, delay(it)?))),
+        );
+        flows.sort_unstable_by_key(|it| it.0);
+        let (first, later) = (&flows[..flows.len().div_ceil(4)], &flows[flows.len() / 2..]);
+        let within =
+            |flows: &[(Time, Duration)], share| quantile(flows.iter().map(|it| it.1), share);
+        // A little over one standard error of a quartile's rank.
+        let chance = |flows: &[_]| (0.55 / (flows.len() as f64).sqrt()).min(0.25);
+        // Flows that start almost together reach a queue in any order.
+        let at_first = match self.spread < TUNING.queueing {
+            true => Duration::ZERO,
+            false => within(first, 0.75 + chance(first))?,
+        };
+        let growth = within(later, 0.75 - chance(later))?.saturating_sub(at_first);
+        Some(within(later, 0.25)?.max(growth)).filter(|_| self.heard > 0 && !self.is_cut_short)
+    }
+
+    /// Whether nine hosts in ten have been heard, so that little work is left.
+    pub fn has_the_bulk(&self) -> bool {
+        self.survey.pending * 9 < self.heard
+    }
+
+    /// Whether the fleet is late, and still working through much of it.
+    pub fn is_backlogged(&self) -> bool {
+        !self.has_the_bulk()
+            && self.lag.is_streaming(self.tick_at)
+            && self.is_catching_up(self.tick_at)
+    }
+
+    /// Whether replies that answers need are late, and keep coming.
+    pub(super) fn is_catching_up(&self, now: Time) -> bool {
+        self.lag.has_late_news(now) && self.lag.of_replies(self.tolerated) >= TUNING.wary_patience
+    }
+
+    pub fn is_lagging(&self) -> bool {
+        self.lag.of_replies(self.tolerated) >= TUNING.lag
+    }
+
+    /// No load explains hosts that have not even replied late to the latest sweeps.
+    fn lacks_resting_hosts(&self) -> bool {
+        self.survey.resting > self.tolerated
+    }
+
+    /// Whether too many queries, its own or earlier ones, explain what it lacks.
+    pub fn is_crowded(&self, fleet: &FleetState) -> bool {
+        fleet.overload.explains(self.started_at)
+            && !self.lacks_resting_hosts()
+            && !self.is_cut_short
+    }
+
+    /// Learns whether an answer lacks too much to be verified. Returns whether to refuse the question
+    /// instead, since the querier asked too much or too late, and the hosts are not to blame.
+    pub fn judge(
+        &mut self,
+        now: Time,
+        index: usize,
+        is_spoiled: bool,
+        fleet: &mut FleetState,
+    ) -> bool {
+        let is_merely_late =
+            is_spoiled && self.lacks_only_late_replies(now, &self.queries[index], fleet);
+        self.is_spoiled |= is_spoiled;
+        if is_merely_late {
+            fleet.overload.extent = match self.late_stores(now, fleet) {
+                _ if self.lacks_most() => Extent::Fleet,
+                ..=FEW_STORES => Extent::FewStores,
+                late if late * 5 < self.receipts.topology.stores().count() => Extent::SomeStores,
+                _ => Extent::Fleet,
+            };
+        }
+        // A query that has spent much of its time in the queue does not show that the fleet is too slow.
+        let was_rushed = self.queries[index].request.deadline - self.started_at < 3 * TUNING.lag;
+        self.was_too_late |= is_merely_late && (!was_rushed || self.lacks_most());
+        self.report_lag(now, fleet);
+        let query = &self.queries[index];
+        let is_excused =
+            (is_merely_late && self.is_crowded(fleet)) || self.started_too_late(now, query);
+        let has_checks = self.queries.iter().any(|it| it.request.prompt.check.is_some());
+        if has_checks && self.is_answered() && !self.is_cut_short {
+            fleet.limits.follow_checks(now, self.started_at, self.lag.of_replies(self.tolerated));
+        }
+        if self.is_answered() && !self.is_spoiled {
+            let is_calm = !fleet.overload.was_lately(Stage::Overloaded, now);
+            fleet.limits.follow_witnesses(now, self.size(), self.lag.of_witnesses(), is_calm);
+            fleet.overload.rule_out(false);
+            fleet.overload.note_kept_up(self.started_at);
+        } else if is_spoiled
+            && !is_excused
+            && (self.company == 1 || self.lacks_resting_hosts())
+            && !self.is_cut_short
+        {
+            match self.lacks_resting_hosts() {
+                true => fleet.overload.forget(now),
+                false => fleet.overload.rule_out(now - self.started_at >= TUNING.long_patience),
+            }
+            fleet.limits.widen();
+        }
+        tracing::debug!(sweep = self.signed.sweep.serial.number, queries = self.queries.len(), age = ?(now - self.started_at), is_spoiled, is_excused, lag = ?self.lag.of_replies(self.tolerated), survey = ?self.survey, pace = ?fleet.limits.pace(), "answered");
+        is_spoiled && is_excused && !(query.request.came_alone && self.company == 1)
+    }
+
+    /// Whether the query would be verified but for stores that have lately sent late replies. Otherwise relays
+    /// could delay some stores, and so have the answers refused that would show them hiding others.
+    fn lacks_only_late_replies(&self, now: Time, query: &OpenQuery, fleet: &FleetState) -> bool {
+        let topology = &self.receipts.topology;
+        let is_late = |part: usize| now < fleet.learned(topology.parts[part].id).late_until;
+        let is_prompt = |&part: &usize| !topology.parts_beside(part).any(is_late);
+        let hosts: usize = self
+            .short
+            .iter()
+            .copied()
+            .filter(is_prompt)
+            .map(|it| self.flows[it].expected.len())
+            .sum();
+        let witnesses =
+            query.unsigned().into_iter().filter_map(|it| Some(topology.place(it)?.part as usize));
+        (hosts <= self.tolerated
+            && witnesses.filter(is_prompt).count() * 10 <= query.sketch.iter().count())
+            || self.lacks_most()
+            || (self.company > 1 && self.late_stores(now, fleet) * 2 > topology.stores().count())
+    }
+
+    fn late_stores(&self, now: Time, fleet: &FleetState) -> usize {
+        let topology = &self.receipts.topology;
+        topology
+            .stores()
+            .filter(|(_, parts)| {
+                topology.parts[parts.clone()].iter().any(|it| now < fleet.learned(it.id).late_until)
+            })
+            .count()
+    }
+
+    /// Whether a query spent the time in the queue that its late replies would have needed.
+    fn started_too_late(&self, now: Time, query: &OpenQuery) -> bool {
+        self.started_at - query.request.asked_at > TUNING.short_patience
+            && !self.is_complete(now, query)
+            && !self.lacks_resting_hosts()
+            && !self.is_cut_short
+    }
+
+    /// Call it for each late reply and each answer.
+    pub(super) fn report_lag(&self, now: Time, fleet: &mut FleetState) {
+        // A fleet that has lately been overloaded may be too far behind to show anything.
+        let was_overloaded = fleet.overload.was_lately(Stage::Overloaded, now)
+            || self.is_crowded(fleet)
+            || fleet.limits.is_narrowed();
+        let is_stuck = self.is_spoiled && self.lacks_most() && was_overloaded;
+        let lag = match is_stuck {
+            true => (now - self.started_at).min(TUNING.sweep_lifetime),
+            false => self.lag.of_replies(self.tolerated),
+        };
+        // A query that has the fleet to itself is no load that could be shed.
+        let stage = match (lag >= TUNING.lag && self.company > 1, self.was_too_late) {
+            _ if lag < TUNING.wary_patience || self.lacks_resting_hosts() || self.is_cut_short => {
+                return;
+            }
+            (false, _) => Stage::Late,
+            (true, false) => Stage::Crowded,
+            (true, true) => Stage::Overloaded,
+        };
+        fleet.overload.note(now, self.started_at, stage, lag);
+        let is_too_wide = is_stuck || self.lag.of_witnesses() >= TUNING.lag;
+        if stage == Stage::Overloaded && is_too_wide && self.is_crowded(fleet) {
+            fleet.limits.narrow(now, self.size(), lag);
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! A sweep that another querier began. See [`crate::querier::takeover`].
+
+use std::time::Duration;
+
+use tallyproof_registry::QuerierId;
+
+use super::{
+    OpenSweep,
+    flow::{Flow, Phase},
+    survey::Survey,
+};
+use crate::{
+    Time,
+    querier::{Cores, fleet_state::FleetState, takeover::Opening},
+    succession::TAKEN_OVER_AFTER,
+    tuning::TUNING,
+};
+
+/// Witnesses wait no longer for a successor that is slow or lost. By then, one that is only cut off from
+/// this querier has taken over.
+const LONGEST_HOLD: Duration = TAKEN_OVER_AFTER.saturating_add(Duration::from_millis(100));
+
+impl OpenSweep {
+    /// How many times it has been resumed.
+    pub fn takeovers(&self) -> u8 {
+        self.orders.takeovers
+    }
+
+    pub fn starts_ms(&self) -> Vec<u16> {
+        self.flows
+            .iter()
+            .map(|it| (it.outlook.asked_at - self.started_at).as_millis() as u16)
+            .collect()
+    }
+
+    /// Whether the part's new witnesses must wait, since the successor may lack their hosts' receipts.
+    pub(super) fn awaits_copy(&self, now: Time, flow: &Flow) -> bool {
+        flow.testimony.has_new && self.may_be_uncopied(now, flow, flow.testimony.requested_at)
+    }
+
+    /// Whether the successor may lack a receipt that the part had brought by `then`, and is still waited for.
+    pub(super) fn may_be_uncopied(&self, now: Time, flow: &Flow, then: Time) -> bool {
+        let heard_by = then.min(flow.news_at.max(flow.return_at));
+        self.uncopied_since.is_some_and(|since| since <= heard_by && now < since + LONGEST_HOLD)
+    }
+
+    /// Readies a new sweep for the replies that its last sweeper had, as if all had happened `gap` later.
+    pub fn rewind(&mut self, now: Time, own: QuerierId, opening: &Opening, gap: Duration) {
+        (self.orders.takeovers, self.tick_at) = (opening.takeovers + 1, now);
+        (self.orders.successor, self.company) = (Some(own), self.queries.len());
+        for (query, opened) in self.queries.iter_mut().zip(&opening.queries) {
+            (query.sketch.key, query.complement.key) = (opened.rank_key, opened.rank_key);
+            query.takeovers = self.orders.takeovers;
+        }
+        for (flow, &ms) in self.flows.iter_mut().zip(&opening.starts_ms) {
+            let asked_at = self.started_at + gap + Duration::from_millis(ms.into());
+            flow.start_at(asked_at);
+            if asked_at <= now {
+                flow.phase = Phase::Primary;
+                flow.orders.begin(asked_at);
+            }
+        }
+    }
+
+    /// Takes in those replies. Relays still have what they have sent to nobody since, so each part that
+    /// lacks anything is ordered at once, or else starts again if nothing of it was due yet.
+    pub fn carry_on(&mut self, now: Time, fleet: &mut FleetState, cores: &Cores) {
+        self.check_replies(now, fleet, &cores.waiting());
+        self.orders.informed.clear();
+        for flow in &mut self.flows {
+            if flow.phase == Phase::Primary && flow.heard == 0 && !flow.is_overdue(now) {
+                flow.start_at(now);
+            } else if flow.lacks_bulk() {
+                // The last sweeper's own link may have been the trouble.
+                flow.news_at = flow.news_at.max((now - (TUNING.long_patience / 2).into()).into());
+            }
+        }
+        self.survey = Survey::new(now, &self.flows, self.signed.sweep.serial.number);
+        for part in 0..self.flows.len() {
+            let flow = &self.flows[part];
+            if flow.phase == Phase::Primary && !(flow.expected | flow.absent).is_empty() {
+                self.order_receipts(now, part, fleet);
+            }
+        }
+    }
+}
+
+impl Flow {
+    fn start_at(&mut self, at: Time) {
+        (self.phase, self.orders, self.outlook.asked_at) = (Phase::Unasked, Default::default(), at);
+        [self.bulk_at, self.news_at, self.return_at] = [self.due_at(); 3];
+    }
+}

@@ -1,0 +1,101 @@
+//! Which routes a round of orders takes, and how they are packed into datagrams.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tallyproof_registry::{QuerierId, RelayId};
+
+use super::survey::ROUTES_TO_RELAY;
+use crate::{
+    Outbox,
+    querier::{Topology, fleet_state::FleetState},
+    tuning::TUNING,
+    wire::{Down, Kind, MAX_COPIES, Order, Route, SignedSweep, Task, split_to_fit},
+};
+
+/// How many times a round crosses the network, over all its routes together.
+const COPIES_PER_ROUND: usize = 9;
+
+/// The orders that are about to leave, by top relay.
+#[derive(Default)]
+pub struct Orders {
+    queued: BTreeMap<RelayId, Vec<Order>>,
+    /// The top relays that have replied, and so need not be sent the sweep again.
+    pub informed: BTreeSet<RelayId>,
+    /// How many times the sweep has been resumed, and by whom at last.
+    pub takeovers: u8,
+    pub successor: Option<QuerierId>,
+}
+
+/// By relay, the routes of one round. Successive rounds, sweeps and parts start at different routes.
+/// The relays' first routes, which some rounds take alone, have different top relays if they can.
+/// But not in a repeat, since that choice passes over some routes for ever, and one may be the only
+/// honest one.
+pub fn routes<'a>(
+    fleet: &FleetState,
+    topology: &'a Topology,
+    part: usize,
+    round: usize,
+    is_repeat: bool,
+) -> Vec<Vec<&'a Route>> {
+    let mut tops = Vec::new();
+    let to_relay = |all: &[&'a Route]| {
+        let (start, taken) = (part + round, all.len().min(ROUTES_TO_RELAY));
+        let is_new = |&at: &usize| is_repeat || !tops.contains(&all[at % all.len()][0]);
+        let first = (start..start + all.len()).find(is_new).unwrap_or(start);
+        tops.push(all[first % all.len()][0]);
+        (0..taken).map(|n| all[(first + n * all.len() / taken) % all.len()]).collect()
+    };
+    fleet.routes(topology, part).chunk_by(|a, b| a.last() == b.last()).map(to_relay).collect()
+}
+
+/// The fewer routes a round takes, the more copies each of them carries. One may be the only route
+/// that works, so each carries enough to get through on its own.
+pub fn copies(relays: &[Vec<&Route>]) -> u8 {
+    let routes = relays.iter().map(Vec::len).sum::<usize>().max(1);
+    COPIES_PER_ROUND.div_ceil(routes).clamp(TUNING.copies.into(), MAX_COPIES.into()) as u8
+}
+
+/// The copies that bring a first reply to the querier. The whole fleet's replies share its link, and
+/// grow with the queries. A fingerprint takes as much as 32 verdicts. With one copy, most parts would lose
+/// a datagram, and be asked again through every relay.
+pub fn fewer(copies: u8, sweep: &SignedSweep) -> u8 {
+    copies.saturating_sub((sweep.sweep.receipt_bits() / 2 / TUNING.queries_per_copy) as u8).max(2)
+}
+
+impl Orders {
+    pub fn push(&mut self, sweep: &SignedSweep, topology: &Topology, route: &Route, task: Task) {
+        if let Some(key) = route.last().and_then(|&last| topology.relay_key(last)) {
+            let task = task.after_takeovers(self.takeovers);
+            let mut order = Order::new(key, &sweep.digest, route.clone(), task);
+            let key = order.middle().and_then(|middle| topology.relay_key(middle));
+            order.pass = key.map(|key| order.pass_under(key, &sweep.digest));
+            self.queued.entry(route[0]).or_default().push(order);
+        }
+    }
+
+    /// A top relay that has yet to reply gets the sweep with the first datagram of each call, or
+    /// with every one while the sweep `is_new`, since datagrams overtake each other.
+    pub fn send(
+        &mut self,
+        sweep: &SignedSweep,
+        is_new: bool,
+        topology: &Topology,
+        out: &mut Outbox,
+    ) {
+        for (top, orders) in std::mem::take(&mut self.queued) {
+            let Some(key) = topology.relay_key(top) else { continue };
+            let address = topology.registry.relays[top.index()].address;
+            let querier = self.successor.unwrap_or(sweep.sweep.serial.querier);
+            let mut bytes = if self.informed.contains(&top) { &[][..] } else { &sweep.bytes };
+            let mut rest = &orders[..];
+            while let Some(orders) = split_to_fit(rest, bytes.len()).next() {
+                let message = Down::Orders { sweep: sweep.id(), orders: orders.into() };
+                let copies = orders.iter().map(|it| it.task.copies).min().unwrap_or(1);
+                out.write(address, copies, |buffer| {
+                    key.write(buffer, Kind::FromQuerier, querier.0.into(), &message, bytes);
+                });
+                (rest, bytes) = (&rest[orders.len()..], if is_new { bytes } else { &[] });
+            }
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! How well this querier reaches the fleet, in figures that can be held against another's.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tallyproof_registry::RelayId;
+
+use crate::{
+    Outbox, Time,
+    querier::Querier,
+    wire::{Frame, Pong},
+};
+
+/// A pong that so many later pings have overtaken was in a full queue, and counts as lost.
+const IN_TIME_FOR_PINGS: u64 = 6;
+/// About how many of the latest pings the loss is taken over.
+const PINGS_WEIGHED: f32 = 10.0;
+/// A link that loses a fifth each way loses 13% of the pings.
+const CONGESTED_PERCENT: u8 = 30;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reach {
+    /// Counts of `stores` can be compared only within one version.
+    pub registry_version: u32,
+    pub stores: usize,
+    /// Whether its sweeps have heard nobody, although its pings may pass.
+    pub is_deaf: bool,
+    pub top_relays: usize,
+    /// Of the pings to the median top relay. A few relays can thus neither fake a bad link nor mask one.
+    pub loss_percent: u8,
+    /// Whether pongs still come, but many of every top relay's are lost or late.
+    pub is_congested: bool,
+}
+
+/// By top relay: how many pongs have come since the last ping, and the share that have lately been lost.
+#[derive(Default)]
+pub struct Pongs(BTreeMap<RelayId, (u8, f32)>);
+
+impl Querier {
+    /// Like [`Self::ping`], and says how the earlier pings have fared.
+    pub fn gauge_reach(&mut self, now: Time, out: &mut Outbox) -> Reach {
+        self.takeover.heir.forget_old(now);
+        let (registry, pongs) = (&self.topology.registry, &self.takeover.pongs.0);
+        let is_top =
+            |id: &RelayId| registry.relays.get(id.index()).is_some_and(|it| it.parents.is_empty());
+        let weighed = |(id, _)| {
+            let (came, loss) = pongs.get(&id).copied().unwrap_or((1, 0.0));
+            (id, (0, loss + (1.0 - f32::from(came) - loss) / PINGS_WEIGHED))
+        };
+        let pongs = BTreeMap::from_iter(registry.serving().filter(|it| is_top(&it.0)).map(weighed));
+        let mut losses = Vec::from_iter(pongs.values().map(|it| (it.1 * 100.0) as u8));
+        losses.sort_unstable();
+        let top_relays = self.relays_answering_pings().into_iter().filter(is_top).count();
+        let reach = Reach {
+            registry_version: registry.version,
+            stores: self.stores_with_a_route(),
+            is_deaf: self.fleet.pings.is_deaf(),
+            top_relays,
+            is_congested: top_relays > 0
+                && losses.first().is_some_and(|&it| it > CONGESTED_PERCENT),
+            loss_percent: losses.get(losses.len().saturating_sub(1) / 2).copied().unwrap_or(0),
+        };
+        self.takeover.pongs = Pongs(pongs);
+        self.ping(out);
+        reach
+    }
+
+    /// Takes a pong that was authentic and new.
+    pub(in crate::querier) fn count_pong(&mut self, frame: Frame<'_>) -> Option<()> {
+        let (came, _) = self.takeover.pongs.0.get_mut(&RelayId(frame.id))?;
+        let is_in_time =
+            self.fleet.pings.latest() - frame.peek::<Pong>()?.number < IN_TIME_FOR_PINGS;
+        is_in_time.then(|| *came = came.saturating_add(1))
+    }
+}
