@@ -14,6 +14,8 @@ pub mod handover;
 pub mod holidays;
 pub mod host_matches;
 pub mod hosts;
+pub mod hunt_statement;
+pub mod hunts;
 pub mod identity;
 pub mod indicators;
 pub mod keys;
@@ -22,9 +24,15 @@ pub mod monitor;
 pub mod notice;
 pub mod outages;
 pub mod period;
+<<<<<<< HEAD
 pub mod refusal;
+||||||| 9816bd34
+=======
+pub mod relay_paths;
+>>>>>>> draft
 pub mod restore;
 pub mod rollout;
+pub mod sensitive;
 pub mod signed_request;
 pub mod stream;
 pub mod tls;

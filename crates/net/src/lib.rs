@@ -1,6 +1,11 @@
 //! Runs a protocol state machine on a UDP socket: one thread, blocking, and no work while idle.
 
+<<<<<<< HEAD
 mod called;
+||||||| 9816bd34
+=======
+mod arrival;
+>>>>>>> draft
 mod driver;
 mod platform;
 mod querier_link;
@@ -15,9 +20,10 @@ use tallyproof_protocol::Outbox;
 pub use rustix::fd::AsFd;
 
 pub use crate::{
+    arrival::Arrival,
     driver::{Clock, Driver},
     querier_link::QuerierLink,
-    udp::{Arrival, DEFAULT_OFFLOAD, UdpLink},
+    udp::{DEFAULT_OFFLOAD, Intake, UdpLink},
     waker::Waker,
 };
 

@@ -54,6 +54,7 @@ use crate::http::connections::Connections;
 use crate::http::routes;
 use crate::http::server::Server;
 use crate::http::state::AppState;
+use crate::hunts::{lead::Lead, shelf::Shelf};
 use crate::metrics::Metrics;
 use crate::monitors::schedule::Schedule;
 use crate::monitors::webhook::Webhooks;
@@ -68,7 +69,7 @@ const LEDGER_THREADS: usize = 2;
 /// All that was confirmed is on the disk already, so a store that hangs need not be waited for.
 const CLOSE_WITHIN: Duration = Duration::from_secs(15);
 
-/// Serves until SIGTERM or SIGINT, and then finishes the questions in flight.
+/// Serves until SIGTERM or SIGINT, and then hands over and finishes the questions in flight.
 pub fn run<L: Link>(
     config: QuerierConfig,
     wrap_link: impl FnOnce(QuerierLink) -> L + Send + 'static,
@@ -168,15 +169,63 @@ async fn serve<L: Link>(
     let builds = Arc::new(Builds::new(core.ledger()));
     tokio::spawn(builds.clone().save());
     let admission = Admission::new(core.config.max_in_flight);
+<<<<<<< HEAD
     let handover = Arc::new(Handover::new(core.ledger(), core.overlay()));
+||||||| 9816bd34
+    let handover = Arc::new(Handover::new(core.ledger(), core.overlay()));
+    let (sweeper, pipeline) =
+        core.start_asking(standing.clone(), handover.clone(), admission.clone());
+=======
+    let handover = Handover::start(
+        core.ledger(),
+        core.fleet(),
+        core.overlay(),
+        core.config.peers.len(),
+        ledger_runtime,
+    );
+    let (sweeper, pipeline) = core.start_asking(standing.clone(), admission.clone());
+>>>>>>> draft
     let trust = Trust::start(core.ledger(), &core.config);
+<<<<<<< HEAD
     let (sweeper, pipeline) =
         core.start_asking(standing.clone(), handover.clone(), admission.clone(), trust.clone());
     let webhooks =
         core.start_monitors(standing, handover, (&sweeper, pipeline.clone()), outbound, last_copy);
+||||||| 9816bd34
+    let webhooks = core.start_monitors(
+        standing,
+        handover,
+        (&sweeper, pipeline.clone()),
+        outbound,
+        trust.clone(),
+    );
+=======
+    let webhooks = core.start_monitors(
+        standing,
+        handover.clone(),
+        (&sweeper, pipeline.clone()),
+        outbound,
+        trust.clone(),
+    );
+>>>>>>> draft
     let content = Content::start(core.ledger(), core.fleet(), core.overlay());
+<<<<<<< HEAD
     let keepsakes = Keepsakes::start(core.ledger(), core.fleet(), presence.expired.clone());
     tokio::spawn(milestones::follow(core.ledger(), keepsakes.clone()));
+||||||| 9816bd34
+=======
+    let hunts = Shelf::start(core.ledger(), core.fleet(), leases.clone());
+    let hunting = Lead {
+        shelf: hunts.clone(),
+        overlay: core.overlay(),
+        presence: presence.clone(),
+        sweeper: sweeper.clone(),
+        pipeline: pipeline.clone(),
+        webhooks: webhooks.clone(),
+        querier: id,
+    };
+    tokio::spawn(hunting.run());
+>>>>>>> draft
 
     let (Core { config, ledger, fleet, overlay, metrics }, connections) =
         (core, Connections::default());
@@ -211,14 +260,17 @@ async fn serve<L: Link>(
         sweeper,
         pipeline,
         content,
+        hunts,
         webhooks,
     });
     let stop = async {
-        tokio::select! {
+        let outcome = tokio::select! {
             _ = terminate.recv() => Ok(()),
             _ = interrupt.recv() => Ok(()),
             () = overlay.failed() => Err(anyhow::anyhow!("the querier's UDP socket failed")),
-        }
+        };
+        tokio::join!(handover.retire(), ledger.retire());
+        outcome
     };
     let outcome = server.serve(router, &connections, stop).await;
     ledger.retire(Instant::now() + REPLY_WITHIN).await;
@@ -246,6 +298,7 @@ impl Core {
         tokio::spawn(rotator.clone().follow_revocations());
         tokio::spawn(relay_addresses::follow(self.ledger(), self.fleet(), edits.clone()));
         tokio::spawn(history::compact(self.ledger(), self.fleet()));
+        crate::fleet::healing::start(self.ledger(), self.fleet(), self.overlay(), edits.clone());
         (edits, rotator)
     }
 
@@ -304,10 +357,10 @@ impl Core {
     fn start_asking(
         &self,
         standing: Arc<Standing>,
-        handover: Arc<Handover>,
         admission: Admission,
         trust: Arc<Trust>,
     ) -> (Arc<Sweeper>, Arc<Pipeline>) {
+<<<<<<< HEAD
         let sweeper = Arc::new(Sweeper::new(
             self.ledger(),
             self.fleet(),
@@ -316,11 +369,33 @@ impl Core {
             standing.clone(),
         ));
         tokio::spawn(standing.matches.clone().follow(self.fleet()));
+||||||| 9816bd34
+        let sweeper = Arc::new(Sweeper::new(
+            self.ledger(),
+            self.fleet(),
+            self.overlay(),
+            handover.clone(),
+            standing.clone(),
+        ));
+=======
+        let sweeper =
+            Arc::new(Sweeper::new(self.ledger(), self.fleet(), self.overlay(), standing.clone()));
+>>>>>>> draft
         tokio::spawn(standing.follow());
         tokio::spawn(learning::follow(self.ledger(), self.fleet(), self.overlay()));
+<<<<<<< HEAD
         tokio::spawn(handover.ping());
         tokio::spawn(sweeper.clone().report_reach());
         tokio::spawn(sweeper.clone().offer_trials());
+||||||| 9816bd34
+        tokio::spawn(earlier_matches::save(self.ledger(), self.fleet(), self.overlay()));
+        tokio::spawn(handover.ping());
+        tokio::spawn(sweeper.clone().report_reach());
+        tokio::spawn(sweeper.clone().offer_trials());
+=======
+        tokio::spawn(earlier_matches::save(self.ledger(), self.fleet(), self.overlay()));
+        tokio::spawn(sweeper.clone().send_copies());
+>>>>>>> draft
         tokio::spawn(sweeper.clone().follow_pace());
         tokio::spawn(sweeper.clone().copy_paths());
         tokio::spawn(sweeper.clone().pass_on_newcomers());

@@ -34,6 +34,7 @@ impl RelayNode for Relay {
 /// Relays until SIGTERM or SIGINT.
 pub fn run<L: Link, N: RelayNode>(
     config: RelayConfig,
+    saver: Saver,
     wrap_link: impl FnOnce(UdpLink) -> L,
     wrap_node: impl FnOnce(Relay, &SecretKey, &RelayView) -> N,
 ) -> Result<()> {
@@ -44,7 +45,6 @@ pub fn run<L: Link, N: RelayNode>(
     link.set_offload(config.udp_offload);
     link.reply_from_called_addresses()?;
     let stop = Stop::on_signal(&link.waker())?;
-    let saver = Saver::default();
     let mut updater = RelayViewUpdater::new(&config, &key, &view, link.waker(), saver.clone());
     let mut restocker = Restocker::new(link.waker());
     let mut driver = Driver::new(wrap_link(link));
@@ -56,10 +56,17 @@ pub fn run<L: Link, N: RelayNode>(
     if let Some(known) = files::read(&addresses).ok().and_then(|b| postcard::from_bytes(&b).ok()) {
         relay.restore(known);
     }
+<<<<<<< HEAD
     let departed = files::read(&config.data_dir.join(DEPARTED_FILE)).unwrap_or_default();
     relay.restore_departed(postcard::from_bytes(&departed).unwrap_or_default());
     let mut window =
         WindowFile::restore(&config.data_dir, &mut relay).context("cannot start a thread")?;
+||||||| 9816bd34
+    let mut window =
+        WindowFile::restore(&config.data_dir, &mut relay).context("cannot start a thread")?;
+=======
+    let mut window = WindowFile::restore(&config.data_dir, &mut relay);
+>>>>>>> draft
     let mut node = wrap_node(relay, &key, &view);
     tracing::info!(listen = %config.listen_udp, version = view.version, "relaying");
     drop(view);
@@ -84,7 +91,7 @@ pub fn run<L: Link, N: RelayNode>(
         driver.run_once_until(&mut node, Some(until)).context("the relay's socket failed")?;
         updater.update(node.relay());
         restocker.update(driver.now(), node.relay().supply(), updater.caller());
-        window.update(node.relay());
+        window.update(node.relay(), &saver);
         if node.relay().take_has_new_contact() {
             save_at = save_at.min(Instant::now() + SHORTEST_PAUSE);
         }

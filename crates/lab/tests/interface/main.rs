@@ -10,13 +10,21 @@ mod check;
 mod faults;
 mod following;
 mod forwarding;
+mod groups;
+mod healing;
+mod hunts;
 mod late;
 mod ledger;
 mod lifecycle;
 mod links;
 mod listings;
 mod lists;
+<<<<<<< HEAD
 mod monitor_health;
+||||||| 9816bd34
+=======
+mod many_monitors;
+>>>>>>> draft
 mod monitors;
 mod own_trouble;
 mod presence;

@@ -9,7 +9,14 @@ import { likelyMistakes, refusalView, statusBadge, warningsView } from "../parts
 import { findingsView } from "../parts/findings.js";
 import { pairs, TONES } from "../parts/fleet-detail.js";
 import { label } from "../parts/groups.js";
+<<<<<<< HEAD
 import { periodBadge, periodField } from "../parts/period.js";
+||||||| 9816bd34
+import { periodField } from "../parts/period.js";
+=======
+import { factsButton } from "../parts/hunt-form.js";
+import { periodField } from "../parts/period.js";
+>>>>>>> draft
 import sentences from "../sentences.js";
 
 const REFRESH_MS = 10_000;
@@ -75,6 +82,7 @@ function summaryView(host, relays) {
       h("h1", host.host),
       h(`span.badge${STATE_TONES[host.state] ?? ""}`, host.state.replace("_", " ")),
       h("span.quiet", sentences.host_states[host.state]),
+      mayAsk() && host.state === "on" && factsButton(host.host),
     ),
     h(
       "div.halves",

@@ -100,6 +100,7 @@ pub struct SavedMatches {
     pub saves: WriteBehind,
 }
 
+<<<<<<< HEAD
 /// The rows that the protocol has been handed, as they were at this revision of the table.
 #[derive(Default)]
 struct Read {
@@ -119,6 +120,41 @@ impl SavedMatches {
         let revision = Some(*self.ledger.watch(EARLIER_MATCHES).borrow());
         if read.revision == revision {
             return Ok(());
+||||||| 9816bd34
+/// Has the leader save the questions whose matches have changed, a row for each.
+pub async fn save(ledger: Ledger, fleet: Arc<Fleet>, overlay: Arc<Overlay>) {
+    fleet.settled().await;
+    // What the ledger holds, for as long as nobody else can have written to it.
+    let mut saved = None;
+    loop {
+        let agreed_ms = ledger.agreed_time_ms();
+        overlay.tell(move |querier, _, _| querier.set_agreed_time(agreed_ms)).await;
+        tokio::time::sleep(SAVE_EVERY).await;
+        let term = ledger.status().term;
+        let known = saved.take().filter(|(of, _)| *of == term).map(|(_, it)| it);
+        if ledger.is_leader() {
+            match save_changes(&ledger, &overlay, known).await {
+                Ok(now) => saved = Some((term, now)),
+                Err(refusal) => tracing::debug!(refusal.reason, "cannot save the earlier matches"),
+            }
+=======
+/// Has the sweeper save the questions whose matches have changed, a row for each.
+pub async fn save(ledger: Ledger, fleet: Arc<Fleet>, overlay: Arc<Overlay>) {
+    fleet.settled().await;
+    // What the ledger holds, for as long as nobody else can have written to it.
+    let mut saved = None;
+    loop {
+        let agreed_ms = ledger.agreed_time_ms();
+        overlay.tell(move |querier, _, _| querier.set_agreed_time(agreed_ms)).await;
+        tokio::time::sleep(SAVE_EVERY).await;
+        let epoch = overlay.role.epoch();
+        let known = saved.take().filter(|(of, _)| *of == epoch).map(|(_, it)| it);
+        if overlay.role.is_mine() {
+            match save_changes(&ledger, &overlay, known).await {
+                Ok(now) => saved = Some((epoch, now)),
+                Err(refusal) => tracing::debug!(refusal.reason, "cannot save the earlier matches"),
+            }
+>>>>>>> draft
         }
         let (ledger, old) = (self.ledger.clone(), read.rows.clone());
         let compare = move || {

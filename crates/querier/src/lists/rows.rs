@@ -6,10 +6,19 @@
 use axum::http::StatusCode;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
+<<<<<<< HEAD
 use tallyproof_api::lists::{NamedList, NewList, Publication, PublishedList, contents};
 use tallyproof_ledger::{Change, Changed, Ledger, Table};
+||||||| 9816bd34
+use tallyproof_api::lists::{NewList, PublishedList, contents};
+use tallyproof_ledger::{Change, Changed, Ledger};
+=======
+use tallyproof_api::lists::{NewList, PublishedList, contents};
+use tallyproof_ledger::{Change, Changed, Ledger, Scan};
+>>>>>>> draft
 use tallyproof_protocol::content::{ContentId, id_of};
 use tallyproof_question::list::{self, Encoded, List, ListKind};
+use tallyproof_sketch::ListVersion;
 use tokio::sync::Mutex;
 
 use crate::blocking::run_blocking;
@@ -21,7 +30,15 @@ use crate::{callers, content, tables};
 
 /// One row, which every change to a list expects and replaces, since lists share the room on hosts,
 /// and may share their entries.
+<<<<<<< HEAD
 const LAST_CHANGE: (Table, &str) = (tables::LIST_CHANGES, "last");
+||||||| 9816bd34
+pub const LAST_CHANGE: (&str, &str) = ("list-changes", "last");
+=======
+pub const LAST_CHANGE: (&str, &str) = ("list-changes", "last");
+/// An empty row for each version that hosts must keep for an open hunt, by its digest and the hunt.
+const HOLDS: &str = "list-holds";
+>>>>>>> draft
 const MAX_DESCRIPTION_BYTES: usize = 1000;
 /// One change wins each race, and each querier makes one at a time.
 const ATTEMPTS: usize = 20;
@@ -272,6 +289,7 @@ async fn change<T>(
     Err(busy())
 }
 
+<<<<<<< HEAD
 /// The entries of the lists that are `going`, unless another list has the same.
 fn own_content(
     ledger: &Ledger,
@@ -280,6 +298,65 @@ fn own_content(
     let (going, staying): (Vec<_>, Vec<_>) = all(ledger)?.into_iter().partition(going);
     let digests = going.iter().map(|it| it.digest);
     Ok(digests.filter(|digest| staying.iter().all(|it| it.digest != *digest)).collect())
+||||||| 9816bd34
+/// Its entries, unless another list has the same.
+fn own_content(ledger: &Ledger, list: &PublishedList) -> Result<Option<ContentId>, Refusal> {
+    let is_shared = all(ledger)?.iter().any(|it| it.digest == list.digest && it.name != list.name);
+    Ok((!is_shared).then_some(list.digest))
+=======
+/// Adds to `change` that hosts keep these versions for `holder`, whatever becomes of their lists.
+pub fn hold(
+    ledger: &Ledger,
+    change: Change,
+    holder: &str,
+    versions: &[ListVersion],
+) -> Result<Change, Refusal> {
+    let mut change = in_turn(ledger, change, versions)?;
+    for it in versions {
+        if named(ledger, &it.name)?.digest != it.digest {
+            return Err(Refusal::unavailable(format!("{} has just changed: try again", it.name)));
+        }
+        change = change.put(HOLDS, &format!("{}/{holder}", it.digest), Vec::new());
+    }
+    Ok(change)
+}
+
+/// The reverse of [`hold`].
+pub fn release(
+    ledger: &Ledger,
+    change: Change,
+    holder: &str,
+    versions: &[ListVersion],
+) -> Result<Change, Refusal> {
+    let mut change = in_turn(ledger, change, versions)?;
+    for &ListVersion { digest, .. } in versions {
+        if holders(ledger, digest)? <= 1 && all(ledger)?.iter().all(|it| it.digest != digest) {
+            change = content::remove(change, digest);
+        }
+        change = change.delete(HOLDS, &format!("{digest}/{holder}"));
+    }
+    Ok(change)
+}
+
+/// Makes a change about any versions fail if a list changes first.
+fn in_turn(ledger: &Ledger, change: Change, versions: &[ListVersion]) -> Result<Change, Refusal> {
+    let (table, key) = LAST_CHANGE;
+    let last = ledger.get(table, key)?.map(|row| row.revision);
+    Ok(match versions {
+        [] => change,
+        _ => change.expect(table, key, last).put(table, key, Vec::new()),
+    })
+}
+
+fn holders(ledger: &Ledger, digest: ContentId) -> Result<usize, Refusal> {
+    Ok(ledger.scan(HOLDS, Scan { prefix: digest.to_string(), ..Scan::default() })?.len())
+}
+
+/// Its entries, unless another list has the same, or they are held.
+fn own_content(ledger: &Ledger, list: &PublishedList) -> Result<Option<ContentId>, Refusal> {
+    let is_shared = all(ledger)?.iter().any(|it| it.digest == list.digest && it.name != list.name);
+    Ok((!is_shared && holders(ledger, list.digest)? == 0).then_some(list.digest))
+>>>>>>> draft
 }
 
 fn unknown(ledger: &Ledger, name: &str) -> Refusal {

@@ -1,16 +1,31 @@
-use std::collections::BTreeMap;
+use serde::{Deserialize, Serialize};
 
+<<<<<<< HEAD
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
 use sha2::{Digest, Sha256};
+||||||| 9816bd34
+use serde::{Deserialize, Deserializer, Serialize};
+use serde_json::Value;
+=======
+use crate::values::{Literal, Shown};
+>>>>>>> draft
 
+<<<<<<< HEAD
 use super::hashes;
 
 /// The value of `group_by` on one host: its JSON, made to fit 64 bytes, or empty if evaluation failed.
+||||||| 9816bd34
+/// The value of `group_by` on one host: up to 64 bytes of its JSON, or empty if evaluation failed.
+=======
+/// The value of `group_by` as a host signed it before evidence version 4: up to 64 bytes of its JSON, or
+/// empty if evaluation failed.
+>>>>>>> draft
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct GroupValue([u8; GroupValue::BYTES]);
 
+<<<<<<< HEAD
 /// A value as a group shows it.
 pub(super) struct Shown {
     pub value: Value,
@@ -31,6 +46,28 @@ enum Literal {
 
 const RESERVED_KEYS: &str = "$serde_json::private::";
 
+||||||| 9816bd34
+/// A value as a group shows it.
+pub(super) struct Shown {
+    pub value: Value,
+    pub cut: bool,
+    pub failed: bool,
+}
+
+/// JSON as it is written. `Value` gives some keys a meaning of its own, and fails on others' use of
+/// them, which would make the whole answer unreadable.
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum Literal {
+    List(Vec<Literal>),
+    Map(BTreeMap<String, Literal>),
+    Single(Value),
+}
+
+const RESERVED_KEYS: &str = "$serde_json::private::";
+
+=======
+>>>>>>> draft
 /// The longest escape in JSON, `\u0000`, which a cut may have split.
 const ESCAPE_BYTES: usize = 6;
 
@@ -71,12 +108,6 @@ impl GroupValue {
         padded
     }
 
-    /// `None` unless it is UTF-8 and then only zeros.
-    pub(crate) fn from_padded(padded: [u8; Self::BYTES]) -> Option<Self> {
-        let text = str::from_utf8(&padded).ok()?.trim_end_matches('\0');
-        (!text.contains('\0')).then_some(Self(padded))
-    }
-
     pub(crate) fn padded(self) -> [u8; Self::BYTES] {
         self.0
     }
@@ -92,6 +123,7 @@ impl GroupValue {
 
     /// Decodes the value. Text that is not valid JSON is a string, list or map that was truncated.
     pub(super) fn shown(&self) -> Shown {
+<<<<<<< HEAD
         let (text, digest) = (&*self.json(), self.text().split_once(CUT).map(|it| it.1.to_owned()));
         if let (Ok(literal), None) = (serde_json::from_str::<Literal>(text), &digest) {
             return Shown {
@@ -100,43 +132,40 @@ impl GroupValue {
                 digest,
                 failed: false,
             };
+||||||| 9816bd34
+        let text = self.text();
+        if let Ok(literal) = serde_json::from_str::<Literal>(text) {
+            return Shown { value: literal.to_value(), cut: literal.is_reserved(), failed: false };
+=======
+        let text = self.text();
+        if let Ok(literal) = serde_json::from_str::<Literal>(text) {
+            return Shown { cut: literal.is_reserved(), ..literal.to_value().into() };
+>>>>>>> draft
         }
+<<<<<<< HEAD
         if self.text().is_empty() {
             return Shown { value: Value::Null, cut: false, digest, failed: true };
+||||||| 9816bd34
+        if text.is_empty() {
+            return Shown { value: Value::Null, cut: false, failed: true };
+=======
+        if text.is_empty() {
+            return Shown { failed: true, ..Shown::default() };
+>>>>>>> draft
         }
         let close = |less| {
             let start = text.get(..text.len().checked_sub(less)?)?;
             serde_json::from_str::<String>(&format!("{start}\"")).ok()
         };
         let start = (0..ESCAPE_BYTES).find_map(close).unwrap_or_else(|| text.into());
+<<<<<<< HEAD
         Shown { value: start.into(), cut: true, digest, failed: false }
+||||||| 9816bd34
+        Shown { value: start.into(), cut: true, failed: false }
+=======
+        Shown { value: start.into(), cut: true, ..Shown::default() }
+>>>>>>> draft
     }
-}
-
-impl Literal {
-    fn is_reserved(&self) -> bool {
-        match self {
-            Self::List(items) => items.iter().any(Self::is_reserved),
-            Self::Map(members) => {
-                members.iter().any(|(key, it)| key.starts_with(RESERVED_KEYS) || it.is_reserved())
-            }
-            Self::Single(_) => false,
-        }
-    }
-
-    /// Its JSON as a string, if a `Value` cannot hold it.
-    fn to_value(&self) -> Value {
-        let value = match self.is_reserved() {
-            true => serde_json::to_string(self).map(Value::String),
-            false => serde_json::to_value(self),
-        };
-        value.expect("it was read from JSON")
-    }
-}
-
-/// Reads the value of a group. Release 0.2.0 saved reserved keys as they were.
-pub(super) fn read<'de, D: Deserializer<'de>>(from: D) -> Result<Value, D::Error> {
-    Ok(Literal::deserialize(from)?.to_value())
 }
 
 impl TryFrom<String> for GroupValue {
@@ -156,9 +185,10 @@ impl From<GroupValue> for String {
 
 #[cfg(test)]
 mod tests {
-    use serde_json::json;
+    use serde_json::{Value, json};
 
     use super::*;
+    use crate::values::read;
 
     fn shown(value: &Value) -> (Value, bool) {
         let Shown { value, cut, .. } = GroupValue::new(&value.to_string()).shown();

@@ -9,7 +9,14 @@ use std::{
     sync::Arc,
 };
 
+<<<<<<< HEAD
 use serde::{Deserialize, Deserializer, Serialize};
+||||||| 9816bd34
+use serde::{Deserialize, Serialize};
+=======
+use rustc_hash::{FxBuildHasher, FxHashSet};
+use serde::{Deserialize, Serialize};
+>>>>>>> draft
 use tallyproof_question::Question;
 use tallyproof_registry::AgentId;
 use tallyproof_sketch::{
@@ -176,9 +183,6 @@ impl EarlierMatches {
         doubted: &BTreeSet<AgentId>,
     ) {
         query.has_shown_more = false;
-        if query.is_trial() {
-            return;
-        }
         let (matches, decoys) = (query.sketch.iter().collect(), query.complement.iter().collect());
         let silence = usual_silence(receipts.counts(), receipts.topology.registry.settings.into());
         let exposure = Exposure { matches, withheld, decoys, matched: query.matched, silence };
@@ -767,6 +771,6 @@ fn usual_silence(fleet: HostCounts, tolerance: Tolerance) -> [(Finding, f64); 2]
 }
 
 fn latest(new: Vec<AgentId>, old: impl Iterator<Item = AgentId>, most: usize) -> Vec<AgentId> {
-    let mut seen = HashSet::new();
+    let mut seen = FxHashSet::with_capacity_and_hasher(new.len(), FxBuildHasher);
     new.into_iter().chain(old).filter(|&agent| seen.insert(agent)).take(most).collect()
 }
