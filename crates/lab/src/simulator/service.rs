@@ -168,25 +168,6 @@ impl<Q> Service<Q> {
     }
 }
 
-<<<<<<< HEAD
-fn outcome(
-    Reply { at, answered, was_interrupted, .. }: Reply,
-    began: Time,
-) -> Outcome<Answered, ()> {
-    let Some(answered) = answered else { return Outcome::Busy(()) };
-    let (status, took) = (answered.0.status, at - began);
-    let ran_out_of_time = !answered.1.statement.complete;
-    let how = Circumstances { status, is_current: true, took, was_interrupted, ran_out_of_time };
-    Outcome::Answered(answered, how)
-||||||| 9816bd34
-fn outcome(
-    Reply { at, answered, was_interrupted, .. }: Reply,
-    began: Time,
-) -> Outcome<Answered, ()> {
-    let Some(answered) = answered else { return Outcome::Busy(()) };
-    let (status, took) = (answered.0.status, at - began);
-    Outcome::Answered(answered, Circumstances { status, is_current: true, took, was_interrupted })
-=======
 impl Call {
     fn ticket(&self) -> Option<Ticket> {
         if let Stage::Sweeping(ticket) = self.stage { Some(ticket) } else { None }
@@ -201,10 +182,9 @@ impl Call {
             return if self.is_deposed(sites) { Outcome::Failed } else { Outcome::Busy(()) };
         };
         let (status, took) = (answered.0.status, at - self.began);
-        Outcome::Answered(
-            answered,
-            Circumstances { status, is_current: true, took, was_interrupted },
-        )
+        let ran_out_of_time = !answered.1.statement.complete;
+        let how =
+            Circumstances { status, is_current: true, took, was_interrupted, ran_out_of_time };
+        Outcome::Answered(answered, how)
     }
->>>>>>> draft
 }

@@ -19,12 +19,7 @@ mod lifecycle;
 mod links;
 mod listings;
 mod lists;
-<<<<<<< HEAD
 mod monitor_health;
-||||||| 9816bd34
-=======
-mod many_monitors;
->>>>>>> draft
 mod monitors;
 mod own_trouble;
 mod presence;

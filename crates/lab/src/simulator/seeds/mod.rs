@@ -167,13 +167,8 @@ mod tests {
 
     /// One of its four routes is honest, and loses every repeat of the request.
     #[test]
-<<<<<<< HEAD
     // Known bug (degraded): journal/bugs/72-stores-with-an-honest-route.md
     #[should_panic(expected = "3 of 12 hosts said that they match, but no witness")]
-||||||| 9816bd34
-    #[should_panic(expected = "3 of 12 hosts said that they match, but no witness")]
-=======
->>>>>>> draft
     fn witnesses_outlast_bursts_on_the_only_honest_route() {
         assert_kept(FleetProfile::Uniform, 10_100_764);
     }
