@@ -12,21 +12,12 @@ use tallyproof_registry::Bytes;
 use utoipa::ToSchema;
 
 use crate::{
-<<<<<<< HEAD
-    AskOptions, Doubt, Group, HostCounts, ListVersion, OtherGroups, QueryId, Version, WaitedFor,
-||||||| 9816bd34
-use crate::{AskOptions, Group, HostCounts, ListVersion, OtherGroups, QueryId, Version, WaitedFor};
-=======
-    AskOptions, Group, GroupsSummary, HostCounts, ListVersion, OtherGroups, QueryId, Version,
-    WaitedFor,
->>>>>>> draft
+    AskOptions, Doubt, Group, GroupsSummary, HostCounts, ListVersion, OtherGroups, QueryId,
+    Version, WaitedFor,
 };
 
 /// The upper end of an interval that nothing bounds. No registry can number more hosts.
 pub const ANY_NUMBER: u64 = u32::MAX as u64;
-
-/// Where an interval ends if any number of hosts may match. No fleet can have more.
-pub const NO_UPPER_END: u64 = u32::MAX as u64;
 
 /// What the analyst is told.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -89,15 +80,8 @@ pub struct Answer {
     pub matching_receipts: Option<u64>,
     /// Holds the true count, whoever chose the hosts that were not heard. It allows that every
     /// host in scope matches that was unheard, away or switched off, or on which the question failed.
-<<<<<<< HEAD
     /// While the registry may lack hosts, as after a restore or with no majority of the queriers, it
     /// runs up to 4,294,967,295.
-||||||| 9816bd34
-    /// If the querier was out of touch with the others, it runs up to `registered`.
-=======
-    /// It ends at 4294967295, which stands for no upper end, if there may be hosts that the querier
-    /// does not know of: it was out of touch with the others, or a restore is unfinished.
->>>>>>> draft
     pub interval: Option<[u64; 2]>,
     /// Holds the true count 95% of the time, but only if chance chose the scattered hosts that were
     /// not heard. Like `interval`, it allows that all match which are switched off, or in an unheard
@@ -122,8 +106,8 @@ pub struct Answer {
     /// hosts may match. Each has a `count` of 0. At most 100, the least known first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unheard_groups: Vec<Group>,
-    /// Whether every match that was heard is counted in its group, and the question was answered in
-    /// time. Before evidence version 4, groups of over 512 matches were estimates.
+    /// Whether every match that was heard has a value and is counted in its group, and the question
+    /// was answered in time. Before evidence version 5, groups of over 512 matches were estimates.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub groups_exact: Option<bool>,
     /// How many groups were counted without the text of their value, because there were too many, or
@@ -237,7 +221,16 @@ impl Answer {
         self.evidence_version < Some(Version::V4.into())
     }
 
-<<<<<<< HEAD
+    /// Whether its groups were scaled up from a sample, as they could be before evidence version 5.
+    pub fn has_sampled_groups(&self) -> bool {
+        self.evidence_version < Some(Version::V5.into()) && self.groups_exact == Some(false)
+    }
+
+    /// Whether any number of hosts may match, since the registry may lack some.
+    pub fn has_no_upper_end(&self) -> bool {
+        matches!(self.interval, Some([_, ANY_NUMBER]))
+    }
+
     /// For an answer that was made with no majority. Its matches stand, but the other queriers may
     /// know of any number of hosts, clones or new labels. Its evidence does not show that, and is never
     /// given out.
@@ -260,28 +253,6 @@ impl Answer {
         let ruled_out = all.saturating_sub(most);
         self.upper_ends().for_each(|most| *most = all.min(*most + ruled_out).max(*most));
         self.certain = Some(false);
-||||||| 9816bd34
-    /// Widens the intervals, but for the likely one, until they rule out no machine that is known.
-    pub fn allow_for_every_host(&mut self) {
-        let Some([_, most]) = self.interval else { return };
-        let all = self.registered + self.unregistered;
-        let ruled_out = all.saturating_sub(most);
-        self.upper_ends().for_each(|most| *most = all.min(*most + ruled_out));
-        self.certain = Some(false);
-=======
-    /// Takes the upper end off every interval but the likely one. Machines that the querier does not
-    /// know of cannot be counted, so the size of its registry is no bound.
-    pub fn allow_for_any_number(&mut self) {
-        if self.interval.is_some() {
-            self.upper_ends().for_each(|most| *most = NO_UPPER_END);
-            self.certain = Some(false);
-        }
-    }
-
-    /// Whether there may be hosts that the querier does not know of, whatever the `reason` says.
-    pub fn has_no_upper_end(&self) -> bool {
-        matches!(self.interval, Some([_, NO_UPPER_END])) || self.is_out_of_touch()
->>>>>>> draft
     }
 
     pub(crate) fn allow_for_any_number(&mut self) {
@@ -306,7 +277,7 @@ impl Answer {
 
     /// Whether some hosts match, and `group_by` failed on all of them.
     pub fn has_no_group_value(&self) -> bool {
-        matches!(self.groups.as_deref(), Some([only]) if only.failed)
+        matches!(self.groups.as_deref(), Some([only]) if only.failed && !only.too_old)
     }
 
     /// What the analyst chose, so without the versions of lists.

@@ -10,6 +10,7 @@ mod evidence;
 mod groups;
 mod late;
 mod missed;
+mod more;
 mod query;
 mod rank;
 mod receipt;
@@ -22,40 +23,22 @@ mod waited_for;
 mod witness;
 
 pub use agent_set::AgentSet;
-<<<<<<< HEAD
 pub use answer::{ANY_NUMBER, Answer, NamedRelay, Offence, Status};
-||||||| 9816bd34
-pub use answer::{
-    ALL_SWITCHED_OFF, Answer, CANNOT_RULE_OUT, NamedRelay, OUT_OF_TOUCH, Offence,
-    REGISTRY_INCOMPLETE, Status,
-};
-=======
-pub use answer::{
-    ALL_SWITCHED_OFF, Answer, CANNOT_RULE_OUT, NO_UPPER_END, NamedRelay, OUT_OF_TOUCH, Offence,
-    REGISTRY_INCOMPLETE, Status,
-};
->>>>>>> draft
 pub use ask_options::{AskOptions, ListVersion, Wording};
 pub use coverage::{Coverage, DirectPath, HostCounts, Tolerance, chance_of_at_least};
 pub use doubt::{Doubt, Warning};
 pub use evidence::{
-<<<<<<< HEAD
-    Absence, AgentList, Evidence, HostList, HostLists, HostOutcome, HostSets, HostState,
-    MAX_LISTED_HOSTS, OpenedWitness, Rejection, Shortfall, Statement, Version, verify,
-||||||| 9816bd34
-    AgentList, Evidence, HostList, HostLists, HostSets, HostState, MAX_LISTED_HOSTS, OpenedWitness,
-    Rejection, Statement, Version, verify,
-=======
-    AgentList, Evidence, HostList, HostLists, HostSets, HostState, MAX_LISTED_HOSTS, Obstacle,
-    OpenedWitness, Rejection, Statement, Version, verify,
+    Absence, AgentList, Evidence, Extensions, HostList, HostLists, HostOutcome, HostSets,
+    HostState, MAX_LISTED_HOSTS, Obstacle, OpenedWitness, Rejection, Shortfall, Statement, Version,
+    verify,
 };
 pub use groups::{
     Group, GroupPage, GroupValue, GroupedHosts, Grouping, GroupsSummary, MAX_GROUPS, OtherGroups,
     Percentile, SavedGroups,
->>>>>>> draft
 };
 pub use late::LateRecord;
 pub use missed::{Missed, StoreMatches};
+pub use more::More;
 pub use query::{Digest, Query, QueryId, Serial};
 pub use rank::{Cutoff, Rank, RankKey};
 pub use receipt::{

@@ -17,7 +17,7 @@ const MARK: Bytes<8> = Bytes([0xff; 8]);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Seal {
     pub hash: Bytes<16>,
-    /// The encrypted start of a group value. Only seals from before evidence version 4 have one.
+    /// The encrypted start of a group value. Only seals from before evidence version 5 have one.
     pub value: Option<Ciphertext>,
 }
 
@@ -37,17 +37,18 @@ impl Opening {
     }
 
     /// The seal covers the question's plaintext, so that evidence can show what was asked without
-    /// revealing the key that encrypted the sweep.
+    /// revealing the key that encrypted the sweep. It covers `group_by` only with a fingerprint, so a
+    /// host that has sent none need not know of groups.
     pub fn seal<'a>(&self, wording: impl Into<Wording<'a>>) -> Seal {
         let wording = wording.into();
-        match wording.group_by {
-            None => self.hash("tallyproof seal v1", &[], wording),
+        match wording.group_by.filter(|_| self.fingerprint != Fingerprint::default()) {
+            None => self.hash("tallyproof seal v1", &[], Wording { group_by: None, ..wording }),
             Some(_) => self.hash("tallyproof seal v3", &self.fingerprint.0, wording),
         }
         .into()
     }
 
-    /// The seal of a grouped question before evidence version 4.
+    /// The seal of a grouped question before evidence version 5.
     pub(crate) fn seal_with_value(&self, wording: Wording<'_>, value: GroupValue) -> Seal {
         let hash = self.hash("tallyproof seal v2", &value.padded(), wording);
         Seal { hash, value: Some(Bytes(self.apply_keystream(&hash, value.padded()))) }
@@ -182,6 +183,12 @@ mod tests {
     }
 
     #[test]
+    fn a_seal_with_no_fingerprint_is_that_of_the_plain_question() {
+        let own = opening(Verdict::Match, 0);
+        assert_eq!(own.seal(GROUPED), own.seal("true"));
+    }
+
+    #[test]
     fn a_seal_covers_the_period_and_each_version_of_a_list() {
         let list = |name: &str, version, byte| {
             [crate::ListVersion { name: name.into(), version, digest: Bytes([byte; 16]) }]
@@ -192,7 +199,7 @@ mod tests {
             let all =
                 [&periods[..], &lists.each_ref().map(|lists| Wording { lists, ..plain })].concat();
             for (sealed, opened) in all.iter().flat_map(|a| all.iter().map(move |b| (*a, *b))) {
-                let opening = opening(Verdict::Lacking, 0);
+                let opening = opening(Verdict::Lacking, 7);
                 assert_eq!(opening.seal(sealed) == opening.seal(opened), sealed == opened);
             }
         }

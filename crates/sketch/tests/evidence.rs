@@ -120,7 +120,7 @@ static GENUINE: LazyLock<Value> = LazyLock::new(|| {
         proofs: vec![Proof::new(digest.into(), report)],
         suspected_relays: vec!["r0".into()],
         suspected_forgers: Vec::new(),
-        obstacle: None,
+        extensions: Default::default(),
     };
     json!(statement.conclude(&REGISTRY, &REGISTRY.members_in(REGISTRY.version), &fleet_key()).1)
 });
@@ -307,7 +307,6 @@ fn the_interval_allows_for_dormant_hosts_and_for_those_that_the_registry_lacks()
         (it.coverage.unregistered, it.coverage.registry_incomplete) = (4, true);
     });
     assert_eq!((restored.likely_interval, restored.certain), (None, Some(false)));
-<<<<<<< HEAD
     assert_eq!(outcome(restored), (Status::Incomplete, [60, 204], 3, 0));
     let mut open_ended = answer_after(|it| {
         (it.coverage.registry_incomplete, it.coverage.open_ended) = (true, true);
@@ -322,14 +321,6 @@ fn the_digest_of_switched_off_hosts_follows_those_hosts_and_no_others() {
     assert_eq!(digest, Some(set(195..198).digest()));
     assert_eq!(digest, answer_after(make_one_dormant).switched_off_digest);
     assert_ne!(set([1]).digest(), set([2]).digest());
-||||||| 9816bd34
-    assert_eq!(outcome(restored), (Status::Incomplete, [60, 204], 3, 0));
-=======
-    assert_eq!(
-        outcome(restored),
-        (Status::Incomplete, [60, tallyproof_sketch::NO_UPPER_END], 3, 0)
-    );
->>>>>>> draft
 }
 
 #[test]

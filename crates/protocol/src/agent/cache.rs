@@ -2,10 +2,9 @@ use std::{cell::RefCell, collections::VecDeque, rc::Rc, sync::Arc};
 
 use tallyproof_question::{EvalError, Host, Question, list::List};
 use tallyproof_registry::PublicKey;
-use tallyproof_sketch::{ListVersion, Serial, Verdict, Verdicts, Wording, values::HostValue};
+use tallyproof_sketch::{ListVersion, Serial, Verdict, Verdicts, values::HostValue};
 
-use super::paged::{Found, Paged};
-use super::{MAX_OPEN_SWEEPS, check_budget::CheckBudget, keyring::Keyring, values::OwnValue};
+use super::{MAX_OPEN_SWEEPS, keyring::Keyring, values::OwnValue};
 use crate::content::{ContentId, Holdings};
 use crate::wire::{Definitions, Errand, Hint, QuestionText, SignedSweep, SweepId};
 
@@ -25,7 +24,6 @@ pub(super) struct OpenedSweep {
     pub signed_by: PublicKey,
     pub texts: Vec<QuestionText>,
     pub hint: Hint,
-    paged: Paged,
     /// `None` for a question that this release cannot compile. Empty unless agents share the cache:
     /// one that is alone uses each question once, and drops it at once.
     questions: Vec<Option<Question>>,
@@ -58,7 +56,7 @@ impl SweepCache {
         let signed = SignedSweep::parse(id, bytes)?;
         let keys = keyring.iter().find(|held| signed.is_by(&held.keys.fleet_key))?.keys;
         let (texts, hint) = signed.sweep.decrypt(&keys.question_secret)?;
-        let compile = |text: &str| (!text.is_empty()).then(|| Question::compile(text).ok())?;
+        let compile = |text| Question::compile(text).ok();
         let shared = if Rc::strong_count(&self.0) > 1 { &texts[..] } else { &[] };
         let questions = shared.iter().map(|it| compile(it.prompt.wording().expression)).collect();
         let groupings = texts.iter().map(|it| compile(it.prompt.wording().group_by?)).collect();
@@ -70,7 +68,6 @@ impl SweepCache {
         Some(Rc::clone(cache.push_back_mut(Rc::new(OpenedSweep {
             signed,
             signed_by: keys.fleet_key,
-            paged: Paged::new(&texts),
             texts,
             hint,
             questions,
@@ -88,59 +85,34 @@ pub fn open_lists<'a>(
 }
 
 impl OpenedSweep {
-    pub fn wording(&self, query: usize) -> Wording<'_> {
-        let prompt = &self.texts[query].prompt;
-        prompt
-            .options
-            .wording(self.paged.get(query).map_or(&prompt.expression, |it| &it.expression))
-    }
-
     pub fn evaluate(
         &self,
         (host, content): (&Host, &Holdings),
         keyring: &Keyring,
         definitions: Option<&Definitions>,
         may_be_a_clone: bool,
-        budget: &mut CheckBudget,
     ) -> Verdicts {
         let can_do = |text: &QuestionText| match &text.prompt.errand {
             Some(Errand::CheckKey(fleet_key)) => keyring.find(fleet_key).is_some(),
             _ => !text.has_unknown_errand,
         };
-        let verdict = |question: &Option<Question>,
-                       text: &QuestionText,
-                       budget: &mut CheckBudget| {
+        let verdict = |question: &Option<Question>, text: &QuestionText| {
             let question = question.as_ref().filter(|_| text.means(definitions)[0] && can_do(text));
             // A check of keys is about this agent, and not about its host.
             let may_deny =
                 !may_be_a_clone || matches!(text.prompt.errand, Some(Errand::CheckKey(_)));
             let since_s = text.prompt.options.since_s;
             let lists = open_lists(&text.prompt.options.lists, |id| content.get(id));
-            let evaluate = |question: &Question| match text.is_check {
-                true => budget.evaluate(question, (host, since_s), &lists),
-                false => question.evaluate_with(&question.during(host, since_s), &lists),
-            };
-            match question.map(evaluate) {
+            match question.map(|it| it.evaluate_with(&it.during(host, since_s), &lists)) {
                 Some(Ok(true)) => Verdict::Match,
                 Some(Ok(false)) if may_deny => Verdict::NoMatch,
                 Some(Err(EvalError::MissingList(_))) => Verdict::Lacking,
                 _ => Verdict::Error,
             }
         };
-        let lacking = self.paged.read(&self.texts, content, budget);
-        let verdict_on = |(at, text): (usize, &QuestionText)| {
-            let found = self.paged.get(at);
-            let expression = found.map_or(&text.prompt.expression, |it| &it.expression);
-            let compile = || Question::compile(expression).ok();
-            match (self.questions.get(at), found) {
-                _ if lacking >> at & 1 == 1 => Verdict::Lacking,
-                _ if text.is_check && !budget.may_compile(expression) => Verdict::Error,
-                (Some(_), Some(Found { shared, .. })) => {
-                    verdict(shared.get_or_init(compile), text, budget)
-                }
-                (Some(question), None) => verdict(question, text, budget),
-                (None, _) => verdict(&compile(), text, budget),
-            }
+        let verdict_on = |(at, text): (usize, &QuestionText)| match self.questions.get(at) {
+            Some(question) => verdict(question, text),
+            None => verdict(&Question::compile(&text.prompt.expression).ok(), text),
         };
         self.texts.iter().enumerate().map(verdict_on).collect()
     }
@@ -162,17 +134,9 @@ impl OpenedSweep {
         grouped.filter_map(own).collect()
     }
 
-<<<<<<< HEAD
-    /// `None` if the question has no groups, or its `group_by` fails on this host. It does if the host
-    /// lacks one of its lists, since the value would pass for the whole.
-    pub fn group_value(
-||||||| 9816bd34
-    /// `None` if the question has no groups, or its `group_by` fails on this host.
-    pub fn group_value(
-=======
-    /// `None` if the question's `group_by` fails on this host.
+    /// `None` if the question's `group_by` fails on this host. It does if the host lacks one of its
+    /// lists, since the value would pass for the whole.
     fn group_value(
->>>>>>> draft
         &self,
         query: usize,
         (host, content): (&Host, &Holdings),
@@ -182,21 +146,9 @@ impl OpenedSweep {
         let grouping = self.groupings[query].as_ref()?;
         let host = grouping.during(host, self.texts[query].prompt.options.since_s);
         let lists = open_lists(&self.texts[query].prompt.options.lists, |id| content.get(id));
-<<<<<<< HEAD
         grouping.lists().iter().all(|name| lists.iter().any(|it| it.0 == name)).then_some(())?;
-        let json = grouping.value_as_json_with(
-            &host,
-            &lists,
-            GroupValue::MAX_JSON_BYTES + char::MAX_LEN_UTF8,
-        );
-        Some(GroupValue::of(&json.ok()?))
-||||||| 9816bd34
-        let json = grouping.value_as_json_with(&host, &lists, GroupValue::BYTES);
-        Some(GroupValue::new(&json.ok()?))
-=======
-        let json = grouping.value_as_json_with(&host, &lists, MAX_VALUE_BYTES);
-        // JSON that was cut short does not parse.
-        HostValue::from_json(&json.ok()?)
->>>>>>> draft
+        let json = grouping.value_as_json_with(&host, &lists, MAX_VALUE_BYTES).ok()?;
+        (json.len() + char::MAX_LEN_UTF8 < MAX_VALUE_BYTES).then_some(())?;
+        HostValue::from_json(&json).or_else(|| HostValue::from_open_list(&json))
     }
 }

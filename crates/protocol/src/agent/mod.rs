@@ -3,13 +3,11 @@
 
 mod allowance;
 mod cache;
-mod check_budget;
 mod content;
 mod direct;
 mod former_links;
 mod keyring;
 mod open;
-mod paged;
 mod run;
 mod segment;
 mod twins;
@@ -27,29 +25,6 @@ use tallyproof_registry::{Credentials, MAX_PATHS, PublicKey, RelayId, SecretKey}
 use tallyproof_sketch::{Fingerprints, Opening, Receipt, Serial, Verdict, Witness};
 
 pub use self::uplink::crowd_delay;
-<<<<<<< HEAD
-use self::{
-    allowance::Allowance,
-    cache::OpenedSweep,
-    direct::DirectPaths,
-    former_links::FormerLinks,
-    keyring::{Held, Keyring},
-    run::Run,
-    segment::{Collection, Segment, Step},
-    uplink::Uplink,
-};
-||||||| 9816bd34
-use self::{
-    allowance::Allowance,
-    cache::OpenedSweep,
-    direct::DirectPaths,
-    keyring::{Held, Keyring},
-    run::Run,
-    segment::{Collection, Segment, Step},
-    uplink::Uplink,
-};
-=======
->>>>>>> draft
 pub use self::{
     cache::{SweepCache, open_lists},
     keyring::MissingKeys,
@@ -57,8 +32,8 @@ pub use self::{
     segment::Subnet,
 };
 use self::{
-    check_budget::CheckBudget,
     direct::DirectPaths,
+    former_links::FormerLinks,
     keyring::{Held, Keyring},
     open::{OpenSweep, OpenSweeps},
     run::Run,
@@ -72,8 +47,9 @@ use crate::{
     replay_window::ReplayWindow,
     tuning::TUNING,
     wire::{
-        Aggregate, DIRECT, Definitions, Errand, Frame, FromAgent, Kind, LinkKey, Mac, MovedStore,
-        PartId, Poll, Request, Seats, Stamp, SweepId, ToAgent, ToCollector, WitnessRequest,
+        Aggregate, DIRECT, Definitions, Errand, Frame, FromAgent, Kind, LinkKey, Mac, More,
+        MovedStore, PartId, Poll, Request, Seats, Stamp, SweepId, ToAgent, ToCollector,
+        WitnessRequest,
     },
 };
 
@@ -104,14 +80,10 @@ pub struct Agent {
     segment: Option<Segment>,
     collections: Vec<Collection>,
     uplinks: Vec<Uplink>,
-<<<<<<< HEAD
     former: Option<Box<FormerLinks>>,
-||||||| 9816bd34
-=======
     /// What each poll needs of them: their relays, and whether any answers. This saves CPU cache misses.
     relays: ArrayVec<RelayId, MAX_PATHS>,
     has_a_link: bool,
->>>>>>> draft
     direct: DirectPaths,
     /// If no sweep has come by this time, the agent sends hellos, in case its relays have lost its
     /// address.
@@ -132,7 +104,6 @@ pub struct Agent {
     swept_by: Option<PublicKey>,
     wake_at: Time,
     cache: SweepCache,
-    check_budget: CheckBudget,
     host: Arc<Host>,
     keyring: Keyring,
     credentials: Credentials,
@@ -186,13 +157,9 @@ impl Agent {
             segment: None,
             collections: Vec::new(),
             uplinks: Vec::new(),
-<<<<<<< HEAD
             former: None,
-||||||| 9816bd34
-=======
             relays: ArrayVec::new(),
             has_a_link: false,
->>>>>>> draft
             direct: DirectPaths::new(seed),
             idle_at: next_idle(now),
             is_idle: false,
@@ -206,7 +173,6 @@ impl Agent {
             swept_by: None,
             wake_at: now,
             cache,
-            check_budget: CheckBudget::default(),
             host,
             keyring: Keyring::new(&credentials),
             credentials,
@@ -383,18 +349,12 @@ impl Agent {
         else {
             return None;
         };
-<<<<<<< HEAD
         if let ToAgent::Greeting { greeting, .. } = message
             && self.take_former_greeting(now, frame, (relay, greeting), out).is_some()
         {
             return None;
         }
-        let from = self.uplinks.iter().position(|uplink| uplink.relay.relay == relay)?;
-||||||| 9816bd34
-        let from = self.uplinks.iter().position(|uplink| uplink.relay.relay == relay)?;
-=======
         let from = self.relays.iter().position(|&it| it == relay)?;
->>>>>>> draft
         let uplink = &mut self.uplinks[from];
         uplink.key.verifies(frame).then_some(())?;
         let (sweep, stamp, copies, request) = match message {
@@ -503,7 +463,7 @@ impl Agent {
         out: &mut Outbox,
     ) -> Option<()> {
         let (part, seat) = self.place();
-        let poll = frame.peek::<Poll>().filter(|poll| poll.part == part)?;
+        let (poll, more) = frame.peek_with_more::<Poll>().filter(|it| it.0.part == part)?;
         self.segment.as_ref().filter(|segment| segment.contains(from))?;
         if !self.has_a_link() && self.may_greet_at <= now {
             self.overhear(now, poll.sweep, frame);
@@ -513,6 +473,9 @@ impl Agent {
         let uplink = self.relays.iter().position(|&it| it == poll.relay);
         let uplink = uplink.or((poll.relay == DIRECT).then_some(MAX_PATHS))?;
         let at = self.evaluate(now, (poll.sweep, frame.sweep), (uplink, true))?;
+        // An older collector would misread this receipt, and spoil its neighbours' too.
+        (self.open[at].values.is_empty() || more.get::<()>(Poll::TAKES_FINGERPRINTS).is_some())
+            .then_some(())?;
         let number =
             u64::from(frame.id) * u64::from(TUNING.poll_attempts) + u64::from(poll.attempt);
         let (bit, polls) = (1 << (number % 64), &mut self.open[at].polls[uplink]);
@@ -602,20 +565,11 @@ impl Agent {
             self.collections.retain(|collection| collection.sweep != expired);
         }
         let definitions = self.definitions.as_deref();
-        let may_be_a_clone = self.may_be_a_clone(now);
-        self.check_budget.refill(now);
         let verdicts = opened.evaluate(
             (&self.host, &self.content),
             &self.keyring,
             definitions,
-<<<<<<< HEAD
             self.may_be_a_clone(),
-||||||| 9816bd34
-            self.may_be_a_clone(now),
-=======
-            may_be_a_clone,
-            &mut self.check_budget,
->>>>>>> draft
         );
         let values = opened.values((&self.host, &self.content), definitions, verdicts);
         let (polls, signed, receipts, witnesses, texts) = Default::default();
@@ -678,7 +632,8 @@ impl Agent {
         let fingerprint =
             values.iter().find(|it| it.query == query).map(|it| it.fingerprint).unwrap_or_default();
         let opening = Opening::new(&self.keys(open)?.keys.agent_secret, &digest, verdict);
-        let seal = Opening { fingerprint, ..opening }.seal(opened.wording(query.into()));
+        let seal = Opening { fingerprint, ..opening }
+            .seal(opened.texts[usize::from(query)].prompt.wording());
         Some(Witness::sign(&self.key, &digest, self.credentials.agent, seal))
     }
 
@@ -716,8 +671,13 @@ impl Agent {
         let (agent, poll) =
             (self.credentials.agent, Poll { sweep, part: self.place().0, relay, attempt, wanted });
         let key = self.keys(open)?.lan;
-        out.write(segment.subnet.broadcast, POLL_COPIES, |buffer| {
-            key.write(buffer, Kind::Poll, agent.0, &poll, &open.opened.signed.bytes);
+        let sweep = &open.opened.signed.bytes;
+        out.write(segment.subnet.broadcast, POLL_COPIES, |buffer| match open.values.is_empty() {
+            true => key.write(buffer, Kind::Poll, agent.0, &poll, sweep),
+            false => {
+                let more = More::default().with(Poll::TAKES_FINGERPRINTS, &());
+                key.write(buffer, Kind::Poll, agent.0, &(&poll, more), sweep);
+            }
         });
         Some(())
     }

@@ -119,16 +119,8 @@ impl Agent {
     }
 
     /// While another machine may be the host, this one's "no" proves nothing.
-<<<<<<< HEAD
-    pub(super) fn may_be_a_clone(&self) -> bool {
+    pub fn may_be_a_clone(&self) -> bool {
         self.run.leave == Leave::Lacking || self.may_have_a_twin()
-||||||| 9816bd34
-    pub(super) fn may_be_a_clone(&self, now: Time) -> bool {
-        self.run.leave == Leave::Lacking || self.twin(now).is_some()
-=======
-    pub fn may_be_a_clone(&self, now: Time) -> bool {
-        self.run.leave == Leave::Lacking || self.twin(now).is_some()
->>>>>>> draft
     }
 
     /// A tag was wrong, perhaps because the ledger no longer names this run.

@@ -1,8 +1,7 @@
 use serde::{Deserialize, Serialize};
-use tallyproof_registry::Bytes;
 use tallyproof_sketch::{Ciphertext, Fingerprint, Fingerprints, Receipt};
 
-use super::Seats;
+use super::{More, Seats};
 
 /// The ciphertexts and runs of one aggregate take at most this, so that it fits a datagram.
 const MAX_BITS: usize = 8 * 1024;
@@ -12,6 +11,15 @@ const RUN_BYTES: usize = 5;
 
 const FINGERPRINT_BYTES: usize = size_of::<Fingerprint>();
 
+/// The most that a set of seats takes on the wire.
+const SEATS_BYTES: usize = 33;
+
+/// As a width, it says that the bits begin with the real width and with extensions.
+const EXTENDED: u8 = u8::MAX;
+
+/// The extension that has the seats with no fingerprints, and then the fingerprints of the others.
+const FINGERPRINTS: u8 = 1;
+
 /// The receipts of some seats of one part, with their tags XORed into one.
 ///
 /// Only a querier can check an aggregate, and only as a whole. A tag that is XORed in twice cancels
@@ -20,8 +28,10 @@ const FINGERPRINT_BYTES: usize = size_of::<Fingerprint>();
 #[serde(try_from = "Packed", into = "Packed")]
 pub struct Aggregate {
     seats: Seats,
-    /// The two parts of the ciphertexts, in order of seat. Every seat has as many fingerprints.
+    /// In order of seat.
     verdicts: Vec<u128>,
+    /// The seats that have fingerprints. Each has as many, and an agent that is too old has none.
+    grouped: Seats,
     fingerprints: Vec<Fingerprint>,
     /// The seats whose receipts name their runs, in order.
     runs: Vec<(u8, u32)>,
@@ -33,10 +43,9 @@ pub struct Aggregate {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Packed {
     pub seats: Seats,
-    /// Its low byte is how many bits each host's verdicts take in `bits`, which are filled lowest first.
-    /// Its high byte is how many fingerprints each host has. Those follow in `bits`, and then the runs,
-    /// so neither takes room if there are none.
-    width: u16,
+    /// How many bits each host's verdicts take in `bits`, which are filled lowest first. The runs follow
+    /// them there, and so take no room if there are none. Or it is [`EXTENDED`].
+    width: u8,
     bits: Vec<u8>,
     #[serde(with = "postcard::fixint::be")]
     tag: u64,
@@ -60,15 +69,18 @@ impl Aggregate {
 
     /// Each seat with its ciphertext, in order.
     pub fn iter(&self) -> impl Iterator<Item = (u8, Ciphertext)> {
-        self.seats.iter().zip(&self.verdicts).enumerate().map(|(at, (seat, &verdicts))| {
-            let fingerprints = self.fingerprints_at(at).iter().copied().collect();
+        self.seats.iter().zip(&self.verdicts).map(|(seat, &verdicts)| {
+            let fingerprints = self.fingerprints_of(seat).iter().copied().collect();
             (seat, Ciphertext { verdicts, fingerprints })
         })
     }
 
-    fn fingerprints_at(&self, position: usize) -> &[Fingerprint] {
-        let each = self.fingerprints.len() / self.verdicts.len().max(1);
-        &self.fingerprints[each * position..][..each]
+    fn fingerprints_of(&self, seat: u8) -> &[Fingerprint] {
+        if !self.grouped.contains(seat) {
+            return &[];
+        }
+        let each = self.fingerprints.len() / self.grouped.len();
+        &self.fingerprints[each * self.grouped.position(seat)..][..each]
     }
 
     pub fn run_of(&self, seat: u8) -> Option<u32> {
@@ -78,14 +90,15 @@ impl Aggregate {
     /// Returns false, and changes nothing, if it has that seat already or is full.
     pub fn insert(&mut self, seat: u8, receipt: Receipt) -> bool {
         let Ciphertext { verdicts, fingerprints } = receipt.ciphertext;
+        let grouped = Seats::from_iter((!fingerprints.is_empty()).then_some(seat));
         let is_taken = !self.seats.contains(seat)
-            && self.has_room_for(&[verdicts], fingerprints.len(), receipt.run.iter().len());
+            && self.has_room_for(&[verdicts], (grouped, &fingerprints), receipt.run.iter().len());
         if is_taken {
             self.add_runs(receipt.run.map(|run| (seat, run)));
-            let position = self.seats.position(seat);
-            let start = position * fingerprints.len();
-            self.verdicts.insert(position, verdicts);
+            self.verdicts.insert(self.seats.position(seat), verdicts);
+            let start = self.grouped.position(seat) * fingerprints.len();
             self.fingerprints.splice(start..start, fingerprints.iter().copied());
+            self.grouped |= grouped;
             self.seats.insert(seat);
             self.tag ^= receipt.tag;
         }
@@ -95,18 +108,24 @@ impl Aggregate {
     /// Returns false, and changes nothing, if the two share a seat or are too large together.
     pub fn merge(&mut self, other: &Self) -> bool {
         let is_taken = (self.seats & other.seats).is_empty()
-            && self.has_room_for(&other.verdicts, other.fingerprints.len(), other.runs.len());
+            && self.has_room_for(
+                &other.verdicts,
+                (other.grouped, &other.fingerprints),
+                other.runs.len(),
+            );
         if is_taken {
             self.add_runs(other.runs.iter().copied());
             let (seats, mut taken) = (self.seats | other.seats, [0, 0]);
             let (mut verdicts, mut fingerprints) = (Vec::with_capacity(seats.len()), Vec::new());
-            for side in seats.iter().map(|seat| usize::from(other.seats.contains(seat))) {
+            for seat in seats.iter() {
+                let side = usize::from(other.seats.contains(seat));
                 let from = [&*self, other][side];
                 verdicts.push(from.verdicts[taken[side]]);
-                fingerprints.extend(from.fingerprints_at(taken[side]));
+                fingerprints.extend(from.fingerprints_of(seat));
                 taken[side] += 1;
             }
             (self.seats, self.verdicts, self.fingerprints) = (seats, verdicts, fingerprints);
+            self.grouped |= other.grouped;
             self.tag ^= other.tag;
         }
         is_taken
@@ -118,13 +137,20 @@ impl Aggregate {
     }
 
     /// Receipts with another number of fingerprints are a stolen agent's, and find no room.
-    fn has_room_for(&self, more: &[u128], fingerprints: usize, runs: usize) -> bool {
-        let width = width(&self.verdicts).max(width(more));
-        let bits = (self.verdicts.len() + more.len()) * width as usize
-            + (self.fingerprints.len() + fingerprints) * 8 * FINGERPRINT_BYTES
-            + (self.runs.len() + runs) * 8 * RUN_BYTES;
-        bits <= MAX_BITS
-            && self.fingerprints.len() * more.len() == fingerprints * self.verdicts.len()
+    fn has_room_for(
+        &self,
+        more: &[u128],
+        (grouped, fingerprints): (Seats, &[Fingerprint]),
+        runs: usize,
+    ) -> bool {
+        let (hosts, width) =
+            (self.verdicts.len() + more.len(), width(&self.verdicts).max(width(more)));
+        let is_mixed = (1..hosts).contains(&(self.grouped | grouped).len());
+        let bytes = (self.fingerprints.len() + fingerprints.len()) * FINGERPRINT_BYTES
+            + (self.runs.len() + runs) * RUN_BYTES
+            + if is_mixed { SEATS_BYTES } else { 0 };
+        hosts * width as usize + 8 * bytes <= MAX_BITS
+            && self.fingerprints.len() * grouped.len() == fingerprints.len() * self.grouped.len()
     }
 }
 
@@ -138,9 +164,13 @@ fn halves(width: u32) -> [u32; 2] {
 }
 
 impl From<Aggregate> for Packed {
-    fn from(Aggregate { seats, verdicts, fingerprints, runs, tag }: Aggregate) -> Self {
-        let (width, each) = (width(&verdicts), fingerprints.len() / verdicts.len().max(1));
+    fn from(Aggregate { seats, verdicts, grouped, fingerprints, runs, tag }: Aggregate) -> Self {
+        let width = width(&verdicts);
         let mut bits = Vec::with_capacity((verdicts.len() * width as usize).div_ceil(8));
+        if !grouped.is_empty() {
+            let more = More::default().with(FINGERPRINTS, &(seats - grouped, fingerprints));
+            bits = postcard::to_extend(&(width as u8, more), bits).expect("bytes always encode");
+        }
         let (mut buffer, mut filled) = (0_u128, 0);
         for text in verdicts {
             for (half, width) in [text as u64, (text >> 64) as u64].into_iter().zip(halves(width)) {
@@ -152,11 +182,10 @@ impl From<Aggregate> for Packed {
             }
         }
         bits.extend((filled > 0).then_some(buffer as u8));
-        bits.extend(fingerprints.iter().flat_map(|it| it.0));
         bits.extend(
             runs.iter().flat_map(|(seat, run)| [*seat].into_iter().chain(run.to_be_bytes())),
         );
-        Self { seats, width: u16::from_le_bytes([width as u8, each as u8]), bits, tag }
+        Self { seats, width: if grouped.is_empty() { width as u8 } else { EXTENDED }, bits, tag }
     }
 }
 
@@ -164,17 +193,20 @@ impl TryFrom<Packed> for Aggregate {
     type Error = &'static str;
 
     fn try_from(Packed { seats, width, bits, tag }: Packed) -> Result<Self, Self::Error> {
-        let [width, each] = width.to_le_bytes();
-        let verdicts_end = (seats.len() * usize::from(width)).div_ceil(8);
-        let runs_start = verdicts_end + seats.len() * usize::from(each) * FINGERPRINT_BYTES;
-        if u32::from(width) > u128::BITS
-            || usize::from(each) > Fingerprints::MAX
-            || !(runs_start..=MAX_BITS / 8).contains(&bits.len())
-        {
-            return Err("an aggregate's bits do not fit its seats");
+        const MISFIT: &str = "an aggregate's bits do not fit its seats";
+        let ((width, more), bits) = match width {
+            EXTENDED => postcard::take_from_bytes(&bits).or(Err(MISFIT))?,
+            _ => ((width, More::default()), &bits[..]),
+        };
+        let (bare, fingerprints): (_, Vec<_>) = more.get(FINGERPRINTS).unwrap_or((seats, vec![]));
+        let grouped = seats - bare;
+        let each = (fingerprints.len() / grouped.len().max(1)).clamp(1, Fingerprints::MAX);
+        let (bits, runs) =
+            bits.split_at_checked((seats.len() * usize::from(width)).div_ceil(8)).ok_or(MISFIT)?;
+        if u32::from(width) > u128::BITS || fingerprints.len() != each * grouped.len() {
+            return Err(MISFIT);
         }
-        let fingerprints = bits[verdicts_end..runs_start].as_chunks().0.iter().copied().map(Bytes);
-        let (runs, rest) = bits[runs_start..].as_chunks::<RUN_BYTES>();
+        let (runs, rest) = runs.as_chunks::<RUN_BYTES>();
         let runs =
             Vec::from_iter(runs.iter().map(|&[seat, run @ ..]| (seat, u32::from_be_bytes(run))));
         if !rest.is_empty()
@@ -194,8 +226,9 @@ impl TryFrom<Packed> for Aggregate {
             text
         };
         let [low, high] = halves(width.into());
-        let verdicts = (0..seats.len()).map(|_| half(low) | half(high) << 64).collect();
-        Ok(Self { seats, verdicts, fingerprints: fingerprints.collect(), runs, tag })
+        let verdicts = Vec::from_iter((0..seats.len()).map(|_| half(low) | half(high) << 64));
+        let fits = Self::default().has_room_for(&verdicts, (grouped, &fingerprints), runs.len());
+        fits.then_some(Self { seats, verdicts, grouped, fingerprints, runs, tag }).ok_or(MISFIT)
     }
 }
 
@@ -204,6 +237,8 @@ mod tests {
     use std::collections::BTreeMap;
 
     use proptest::prelude::*;
+
+    use tallyproof_registry::Bytes;
 
     use super::*;
 
@@ -242,7 +277,7 @@ mod tests {
             for seat in (0..capacity).rev() {
                 if seat % 2 == 0 { &mut whole } else { &mut odd }.insert(seat, receipt(seat, each));
             }
-            assert!(!whole.insert(255, receipt(255, each - 1)) && whole.merge(&odd));
+            assert!(!whole.insert(255, receipt(255, each % 8 + 1)) && whole.merge(&odd));
             assert!(!whole.insert(255, receipt(255, each)));
             let read = Aggregate::try_from(Packed::from(whole)).unwrap();
             assert!(
@@ -251,7 +286,36 @@ mod tests {
         }
     }
 
+    #[test]
+    fn the_widest_verdicts_have_their_width_in_one_byte() {
+        let bytes = postcard::to_stdvec(&fold(&[(0, u128::MAX, 0)])).unwrap();
+        let (_, rest) = postcard::take_from_bytes::<Seats>(&bytes).unwrap();
+        assert_eq!(rest[..3], [128, 16, 0xff]);
+    }
+
     proptest! {
+        #[test]
+        fn receipts_with_and_without_fingerprints_fold_together_and_fit_a_datagram(
+            hosts: BTreeMap<u8, (bool, bool)>, each in 1..=Fingerprints::MAX, pad: [bool; 256],
+        ) {
+            let [mut whole, mut other] = <[Aggregate; 2]>::default();
+            let text = |seat: u8| {
+                let count = each * usize::from(hosts.get(&seat).is_none_or(|it| it.0));
+                Ciphertext { verdicts: 3, fingerprints: vec![Bytes([seat; 8]); count].into_iter().collect() }
+            };
+            let receipt = |seat| Receipt { ciphertext: text(seat), tag: 1, run: None };
+            for (&seat, &(_, is_other)) in hosts.iter().take(15) {
+                let half = if is_other { &mut other } else { &mut whole };
+                prop_assert!(half.insert(seat, receipt(seat)));
+            }
+            prop_assert!(whole.merge(&other));
+            (0..=255).filter(|&it| pad[usize::from(it)]).for_each(|it| _ = whole.insert(it, receipt(it)));
+            let read: Aggregate = postcard::from_bytes(&postcard::to_stdvec(&whole).unwrap()).unwrap();
+            prop_assert!(read == whole && read.iter().all(|(seat, own)| own == text(seat)));
+            // The rest of a reply takes under 60 bytes.
+            prop_assert!(crate::wire::fits(&read, 60));
+        }
+
         #[test]
         fn runs_survive_merging_and_the_wire_and_take_room_only_where_they_are_named(
             runs in prop::collection::btree_map(any::<u8>(), any::<Option<u32>>(), 0..256),

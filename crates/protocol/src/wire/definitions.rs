@@ -7,7 +7,6 @@
 use std::collections::BTreeMap;
 
 use tallyproof_question::Question;
-use tallyproof_sketch::Wording;
 
 const FACTS: [&str; 2] = ["indicators", "indicator_scans"];
 
@@ -32,8 +31,7 @@ impl Definitions {
     }
 }
 
-/// A question's `where` and `group_by`, each if it has a tag.
-pub fn tagged_texts<'a>(wording: &Wording<'a>) -> [Option<&'a str>; 2] {
-    let has_tag = |text: &&str| FACTS.iter().any(|fact| text.contains(fact));
-    [Some(wording.expression), wording.group_by].map(|text| text.filter(has_tag))
+/// Whether this `where` or `group_by` has a tag.
+pub fn has_tag(text: &str) -> bool {
+    FACTS.iter().any(|fact| text.contains(fact))
 }

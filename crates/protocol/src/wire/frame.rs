@@ -8,11 +8,15 @@ use constant_time_eq::constant_time_eq;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tallyproof_registry::{AgentId, Bytes, PublicKey, Secret, SecretKey, StoreId};
 
+use super::More;
 use crate::MAX_DATAGRAM_BYTES;
 
-/// The first byte of every datagram. A node ignores any other version, and whatever follows the
-/// fields that it knows in a message. So a release may append fields and keep the version.
-pub const VERSION: u8 = 5;
+/// The first byte of every datagram between queriers and relays. A node ignores any other version, and
+/// whatever follows the fields that it knows in a message.
+pub const VERSION: u8 = 6;
+
+/// The same for every datagram to or from an agent. Agents take weeks to upgrade, so this stays as it is.
+pub const AGENT_VERSION: u8 = 5;
 
 /// The version, the kind, an ID (4 bytes), and the length of the message (2 bytes).
 const HEADER_BYTES: usize = 8;
@@ -52,6 +56,13 @@ pub enum Kind {
 }
 
 impl Kind {
+    pub fn version(self) -> u8 {
+        match self {
+            Self::FromParent | Self::FromQuerier | Self::FromChild | Self::Pong => VERSION,
+            _ => AGENT_VERSION,
+        }
+    }
+
     pub fn is_broadcast(self) -> bool {
         matches!(self, Self::Poll | Self::Call)
     }
@@ -76,14 +87,12 @@ pub struct Frame<'a> {
 
 impl<'a> Frame<'a> {
     pub fn parse(datagram: &'a [u8]) -> Option<Self> {
-        let [VERSION, kind, id @ .., high, low] = *datagram.first_chunk::<HEADER_BYTES>()? else {
-            return None;
-        };
+        let [version, kind, id @ .., high, low] = *datagram.first_chunk::<HEADER_BYTES>()?;
         let end = HEADER_BYTES + usize::from(u16::from_be_bytes([high, low]));
         let (authenticated, rest) = datagram.split_at_checked(end)?;
         let (&mac, sweep) = rest.split_first_chunk()?;
-        let (kind, id) = (postcard::from_bytes(&[kind]).ok()?, u32::from_be_bytes(id));
-        (datagram.len() <= MAX_DATAGRAM_BYTES).then_some(Self {
+        let (kind, id) = (postcard::from_bytes::<Kind>(&[kind]).ok()?, u32::from_be_bytes(id));
+        (version == kind.version() && datagram.len() <= MAX_DATAGRAM_BYTES).then_some(Self {
             kind,
             id,
             mac,
@@ -95,6 +104,11 @@ impl<'a> Frame<'a> {
     /// Decodes the message without authenticating it. Do not trust it before [`LinkKey::verifies`].
     pub fn peek<T: DeserializeOwned>(self) -> Option<T> {
         postcard::from_bytes(&self.authenticated[HEADER_BYTES..]).ok()
+    }
+
+    /// Like [`Self::peek`], with the extensions that follow the message.
+    pub fn peek_with_more<T: DeserializeOwned>(self) -> Option<(T, More)> {
+        More::after(&self.authenticated[HEADER_BYTES..])
     }
 }
 
@@ -166,7 +180,7 @@ impl LinkKey {
     ) {
         let start = to.len();
         let [a, b, c, d] = id.to_be_bytes();
-        to.extend_from_slice(&[VERSION, kind as u8, a, b, c, d, 0, 0]);
+        to.extend_from_slice(&[kind.version(), kind as u8, a, b, c, d, 0, 0]);
         postcard::to_io(message, &mut *to).expect("messages always encode");
         let length = (to.len() - start - HEADER_BYTES) as u16;
         to[start..][HEADER_BYTES - 2..HEADER_BYTES].copy_from_slice(&length.to_be_bytes());
@@ -211,7 +225,7 @@ impl LinkKey {
         self.mac(&postcard::to_stdvec(&(b'c', input)).expect("messages always encode"))
     }
 
-    /// For domain separation, any `text` other than a datagram must not begin with [`VERSION`].
+    /// For domain separation, any `text` other than a datagram must not begin with a version.
     pub(super) fn mac(&self, text: &[u8]) -> Mac {
         Bytes::truncated(blake3::keyed_hash(&self.0.0, text).as_bytes()).0
     }

@@ -9,7 +9,7 @@ use tallyproof_registry::{Bytes, FleetKeys, PublicKey, RelayId, SecretKey, Signa
 use tallyproof_sketch::{Digest, PerWitness, QueryMask, Receipt, Report, Seal, Token, Witness};
 
 use super::{
-    Aggregate, Knock, LinkKey, Mac, PartId, Seats, SignedSweep, SweepId, Want, split_to_fit,
+    Aggregate, Knock, LinkKey, Mac, More, PartId, Seats, SignedSweep, SweepId, Want, split_to_fit,
 };
 
 /// The most witnesses that fit in one datagram.
@@ -18,7 +18,8 @@ pub const WITNESSES_PER_REPORT: usize = 12;
 /// No relay sends more copies of an order or reply than this, whatever it says.
 pub const MAX_COPIES: u8 = 4;
 
-/// How many of these fit one report. A witness with a group value is almost twice the size.
+/// How many of these fit one report. A stolen agent can sign a seal of an earlier form, which is almost
+/// twice the size.
 pub fn witnesses_per_report<'a>(mut witnesses: impl Iterator<Item = &'a Witness>) -> usize {
     WITNESSES_PER_REPORT / if witnesses.any(|it| it.seal.value.is_some()) { 2 } else { 1 }
 }
@@ -37,11 +38,6 @@ pub enum Down<'a> {
     /// The relay sends this number back.
     Ping(u64),
 }
-
-/// Room for the fields that a later release adds to an item of a list, where nothing can be appended.
-/// A relay passes them on unread.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct More(pub Vec<u8>);
 
 /// The most that an order takes besides its witness requests.
 const ORDER_BYTES: usize = 52;
@@ -68,7 +64,7 @@ pub struct Order {
     /// The same for the middle relay of three, which would otherwise amplify whatever its parent
     /// invented.
     pub pass: Option<Mac>,
-    /// Both MACs cover it.
+    /// Relays pass it on unread, and both MACs cover it.
     pub more: More,
 }
 
@@ -248,6 +244,11 @@ pub struct Poll {
     pub wanted: Seats,
 }
 
+impl Poll {
+    /// The extension by which a collector says that it can fold receipts with fingerprints.
+    pub const TAKES_FINGERPRINTS: u8 = 1;
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ToCollector {
     pub sweep: SweepId,
@@ -311,6 +312,7 @@ pub struct Reply<A = Aggregate> {
     pub copies: u8,
     pub last_copies: u8,
     pub content: Content<A>,
+    /// Relays pass it on unread.
     pub more: More,
 }
 

@@ -7,7 +7,6 @@ mod direct;
 mod frame;
 mod messages;
 mod moved;
-mod page;
 mod prompt;
 mod questions;
 mod rounds;
@@ -18,16 +17,18 @@ pub use aggregate::{Aggregate, Packed};
 pub use content::{Call, Echo, Edition, Hint, Missing, Stock, Want};
 pub use definitions::Definitions;
 pub use direct::{DIRECT, Knock, QueriersHash, knock_every};
-pub use frame::{Frame, Kind, LinkKey, Mac, VERSION, addressee, fits, is_on_uplink, split_to_fit};
+pub use frame::{
+    AGENT_VERSION, Frame, Kind, LinkKey, Mac, VERSION, addressee, fits, is_on_uplink, split_to_fit,
+};
 pub use messages::{
     Announcement, Content, Down, Freshness, FromAgent, Greeting, KeyVersions, MAX_COPIES, Method,
-    More, Order, Poll, Pong, Readings, Reply, Request, Route, Stamp, Task, ToAgent, ToCollector,
-    Turn, Up, WITNESSES_PER_REPORT, WitnessRequest, Work, split_requests, witnesses_per_report,
+    Order, Poll, Pong, Readings, Reply, Request, Route, Stamp, Task, ToAgent, ToCollector, Turn,
+    Up, WITNESSES_PER_REPORT, WitnessRequest, Work, split_requests, witnesses_per_report,
 };
 pub use moved::MovedStore;
-pub use page::{Line, Page};
 pub use prompt::{Errand, Prompt};
 pub use questions::{Contents, MAX_PACKED_BYTES, QuestionText};
 pub use rounds::MAX_TAKEOVERS;
 pub use seats::{PartId, Seats};
 pub use sweep::{Extent, SignedSweep, Sweep, SweepId};
+pub use tallyproof_sketch::More;

@@ -1,31 +1,17 @@
 //! What one query puts to the hosts.
 
-use std::{hash::Hash, sync::Arc};
+use std::hash::Hash;
 
 use serde::{Deserialize, Serialize};
 use tallyproof_registry::PublicKey;
-use tallyproof_sketch::{AgentSet, AskOptions, Wording};
-
-use super::Line;
+use tallyproof_sketch::{AskOptions, Wording};
 
 /// A question, and any errand that goes with it.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Prompt {
     pub expression: String,
     pub options: AskOptions,
     pub errand: Option<Errand>,
-    /// If present, hosts are sent this in place of the expression. That must read no indicator.
-    pub line: Option<Line>,
-    /// Present if a monitor asks. Hosts are told no more than that.
-    pub check: Option<Arc<Check>>,
-}
-
-/// When a monitor's check has something to report, and so needs witnesses.
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
-pub struct Check {
-    pub known: AgentSet,
-    /// How many hosts must match besides those. With 0, it always has.
-    pub witnessed_from: u32,
 }
 
 /// What the queriers themselves want of a query, besides a count. No text of an analyst's can
@@ -36,6 +22,8 @@ pub enum Errand {
     CheckKey(PublicKey),
     /// The hosts that match report which rule matched which file.
     Findings { number: u64, scan_again: bool },
+    /// Nobody sends this. Its place keeps the numbers by which agents know the later errands.
+    Retired,
     /// The hosts that match fetch the question with this digest, and report why it fails on them.
     Why([u8; 16]),
     /// Some hosts are to call a querier about the open hunts. `tallyproof-hunts` reads which.
@@ -44,7 +32,7 @@ pub enum Errand {
 
 impl Prompt {
     pub fn new(expression: impl Into<String>, options: AskOptions) -> Self {
-        Self { expression: expression.into(), options, errand: None, line: None, check: None }
+        Self { expression: expression.into(), options, errand: None }
     }
 
     pub fn with_errand(expression: impl Into<String>, errand: Errand) -> Self {
@@ -56,23 +44,13 @@ impl Prompt {
         Self::with_errand("false", Errand::CheckKey(fleet_key))
     }
 
-    /// Makes it a monitor's check, which has witnesses only if this many of its matches are not `known`.
-    pub fn for_monitor(self, known: AgentSet, witnessed_from: u32) -> Self {
-        Self { check: Some(Check { known, witnessed_from }.into()), ..self }
-    }
-
     pub fn wording(&self) -> Wording<'_> {
         self.options.wording(&self.expression)
     }
 
     /// Equal for prompts that ask the same.
     pub(crate) fn key(&self) -> impl Eq + Hash {
-        (
-            &self.expression,
-            &self.options,
-            self.errand.as_ref(),
-            self.check.as_ref().map(Arc::as_ptr),
-        )
+        (&self.expression, &self.options, self.errand.as_ref())
     }
 }
 

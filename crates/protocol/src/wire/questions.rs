@@ -1,6 +1,5 @@
 //! What a sweep encrypts: the hint of content, the questions in DEFLATE (RFC 1951), the tags of
-//! the indicators that they read, their errands, periods and lists, which are monitors' checks, and
-//! zeros. A later field must read zeros as "none".
+//! the indicators that they read, their errands, periods and lists, extensions, and zeros.
 //!
 //! Questions have most of their words in common. Their text goes to every store several times, so
 //! its size decides both how many share a datagram and what each costs a narrow uplink.
@@ -11,9 +10,9 @@ use tallyproof_registry::Bytes;
 use tallyproof_sketch::{AskOptions, Fingerprints, ListVersion, Verdicts};
 
 use super::{
-    Line, Prompt,
+    More, Prompt,
     content::Hint,
-    definitions::{Definitions, Tag, tagged_texts},
+    definitions::{Definitions, Tag, has_tag},
 };
 
 /// The whole is padded to a multiple of this, and to at least twice this.
@@ -25,11 +24,13 @@ pub const MAX_PACKED_BYTES: usize = 928;
 /// Bounds what one sweep can make an agent inflate and compile.
 const MAX_TEXT_BYTES: usize = 8 << 10;
 
-/// These follow each question, and come before a `group_by` and a list's name. UTF-8 has none of
-/// them, and they compress better than lengths would.
+/// These follow each question, and come before a list's name. UTF-8 has neither,
+/// and they compress better than lengths would.
 const END: u8 = 0xff;
-const GROUP_BY: u8 = 0xfe;
 const LIST: u8 = 0xfd;
+
+/// The extension that has each [`GroupBy`]. An agent that skips it answers the plain question.
+const GROUP_BY: u8 = 1;
 
 const BEST_COMPRESSION: u8 = 9;
 
@@ -50,10 +51,13 @@ struct Packed {
     errands: Vec<(u8, Vec<u8>)>,
     /// Only of the queries that have a period or a list.
     terms: Vec<Terms>,
-    /// How many of the queries, at the end, are monitors' checks.
-    checks: u8,
-    /// The pages that hold some questions' texts.
-    pages: Vec<OnPage>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct GroupBy<'a> {
+    query: u8,
+    text: &'a str,
+    tag: Option<Tag>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -62,31 +66,6 @@ struct Terms {
     since_s: Option<u32>,
     /// Each list's version and digest. Its name is among the texts, where it compresses well.
     lists: Vec<(u32, Bytes<16>)>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct OnPage {
-    page: Bytes<16>,
-    /// Each query's position, and the number of its line.
-    lines: Vec<(u8, u16)>,
-}
-
-impl OnPage {
-    fn all(prompts: &[&Prompt]) -> Vec<Self> {
-        let mut lines =
-            Vec::from_iter((0..).zip(prompts).filter_map(|(at, it)| Some((at, it.line?))));
-        lines.sort_by_key(|it| it.1.page.0);
-        let on_page = |all: &[(u8, Line)]| Self {
-            page: all[0].1.page,
-            lines: all.iter().map(|&(at, line)| (at, line.number)).collect(),
-        };
-        lines.chunk_by(|a, b| a.1.page == b.1.page).map(on_page).collect()
-    }
-
-    fn line_of(&self, query: usize) -> Option<Line> {
-        let &(_, number) = self.lines.iter().find(|it| usize::from(it.0) == query)?;
-        Some(Line { page: self.page, number })
-    }
 }
 
 impl Terms {
@@ -98,13 +77,11 @@ impl Terms {
 }
 
 /// One question of a sweep, decrypted.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct QuestionText {
     pub prompt: Prompt,
     /// Whether its errand is of a later release.
     pub has_unknown_errand: bool,
-    /// Whether a monitor asks it.
-    pub is_check: bool,
     /// For its `where` and its `group_by`, if they may read indicators.
     tags: [Option<Tag>; 2],
 }
@@ -139,36 +116,32 @@ pub fn encode(Contents { prompts, hint, definitions }: Contents<'_>) -> Vec<u8> 
 fn pack(prompts: &[&Prompt], hint: Hint, tag: impl Fn(&str) -> Tag) -> Vec<u8> {
     let errand =
         |(at, it): (u8, &&Prompt)| Some((at, postcard::to_stdvec(it.errand.as_ref()?).ok()?));
+    let tag_of = |text: &str| has_tag(text).then(|| tag(text));
+    let group_by = Vec::from_iter((0..).zip(prompts).filter_map(|(query, it)| {
+        it.options.asked_group_by().map(|text| GroupBy { query, text, tag: tag_of(text) })
+    }));
+    let more = More::default().with_any(GROUP_BY, Some(group_by).filter(|it| !it.is_empty()));
     let packed = Packed {
         hint,
         deflated: compress_to_vec(&text(prompts), BEST_COMPRESSION),
-        tags: prompts
-            .iter()
-            .flat_map(|it| tagged_texts(&it.wording()))
-            .flatten()
-            .map(tag)
-            .collect(),
+        tags: prompts.iter().filter_map(|it| tag_of(&it.expression)).collect(),
         errands: (0..).zip(prompts).filter_map(errand).collect(),
         terms: (0..).zip(prompts).filter_map(Terms::of).collect(),
-        checks: prompts.iter().rev().take_while(|it| it.check.is_some()).count() as u8,
-        pages: OnPage::all(prompts),
     };
-    let mut bytes = postcard::to_stdvec(&packed).expect("bytes always encode");
+    let mut bytes = postcard::to_stdvec(&(packed, more)).expect("bytes always encode");
     bytes.resize(bytes.len().next_multiple_of(PADDING_BYTES).max(2 * PADDING_BYTES), 0);
     bytes
 }
 
 pub fn decode(bytes: &[u8]) -> Option<(Vec<QuestionText>, Hint)> {
-    let Packed { hint, deflated, tags, errands, terms, checks, pages } =
-        postcard::from_bytes(bytes).ok()?;
+    let (Packed { hint, deflated, tags, errands, terms }, more) = More::after(bytes)?;
+    let group_by: Vec<GroupBy<'_>> = more.get(GROUP_BY).unwrap_or_default();
     let (text, mut tags) =
         (decompress_to_vec_with_limit(&deflated, MAX_TEXT_BYTES).ok()?, tags.into_iter());
-    let first_check = text.iter().filter(|&&it| it == END).count().checked_sub(checks.into())?;
     let question = |(at, bytes): (usize, &[u8])| {
         let mut names = bytes.split(|&it| it == LIST);
-        let mut texts =
-            names.next()?.splitn(2, |&it| it == GROUP_BY).map(|it| String::from_utf8(it.into()));
-        let (expression, group_by) = (texts.next()?.ok()?, texts.next().transpose().ok()?);
+        let expression = String::from_utf8(names.next()?.into()).ok()?;
+        let group_by = group_by.iter().find(|it| usize::from(it.query) == at);
         let encoded = errands.iter().find(|it| usize::from(it.0) == at);
         let errand = encoded.and_then(|it| postcard::from_bytes(&it.1).ok());
         let has_unknown_errand = encoded.is_some() && errand.is_none();
@@ -182,15 +155,15 @@ pub fn decode(bytes: &[u8]) -> Option<(Vec<QuestionText>, Hint)> {
         };
         let lists = terms.iter().flat_map(|it| &it.lists).map(named).collect::<Option<_>>()?;
         let options = AskOptions {
-            group_by,
+            group_by: group_by.map(|it| it.text.into()),
             since_s: terms.and_then(|it| it.since_s),
             lists,
             patience: None,
         };
-        let line = pages.iter().find_map(|it| it.line_of(at));
-        let prompt = Prompt { expression, options, errand, line, check: None };
-        let tags = tagged_texts(&prompt.wording()).map(|text| text.and_then(|_| tags.next()));
-        Some(QuestionText { prompt, has_unknown_errand, is_check: at >= first_check, tags })
+        let tag = has_tag(&expression).then(|| tags.next()).flatten();
+        let prompt = Prompt { expression, options, errand };
+        let tags = [tag, group_by.and_then(|it| it.tag)];
+        Some(QuestionText { prompt, has_unknown_errand, tags })
     };
     let questions = text.strip_suffix(&[END])?.split(|&it| it == END).enumerate().map(question);
     Some((questions.collect::<Option<_>>()?, hint))
@@ -198,12 +171,8 @@ pub fn decode(bytes: &[u8]) -> Option<(Vec<QuestionText>, Hint)> {
 
 fn text(prompts: &[&Prompt]) -> Vec<u8> {
     let mut text = Vec::new();
-    for Prompt { expression, options, line, .. } in prompts {
-        text.extend(expression.bytes().filter(|_| line.is_none()));
-        if let Some(group_by) = &options.group_by {
-            text.push(GROUP_BY);
-            text.extend(group_by.as_bytes());
-        }
+    for Prompt { expression, options, .. } in prompts {
+        text.extend(expression.as_bytes());
         for list in &options.lists {
             text.push(LIST);
             text.extend(list.name.as_bytes());
@@ -238,6 +207,23 @@ mod tests {
         ];
         let bytes = pack(&prompts.each_ref(), Default::default(), |_| Tag::default());
         assert!(decode(&bytes).unwrap().0.into_iter().map(|it| it.prompt).eq(prompts));
+    }
+
+    #[test]
+    fn an_agent_that_skips_the_extensions_reads_the_plain_questions_with_their_own_tags() {
+        let by = |it: &str| AskOptions::grouped_by(Some(it.into()));
+        let grouped = [
+            Prompt::new("true", by("indicators['a']")),
+            Prompt::new("indicators['bc']", by("store")),
+        ];
+        let plain = grouped.each_ref().map(|it| Prompt::from(&*it.expression));
+        let [grouped, plain] = [grouped, plain]
+            .map(|all| pack(&all.each_ref(), Hint::default(), |it| [it.len() as u8; 4]));
+        let tags = Vec::from_iter(decode(&grouped).unwrap().0.iter().map(|it| it.tags));
+        assert_eq!(tags, [[None, Some([15; 4])], [Some([16; 4]), None]]);
+
+        let known = postcard::to_stdvec(&postcard::from_bytes::<Packed>(&grouped).unwrap());
+        assert_eq!(decode(&known.unwrap()), decode(&plain));
     }
 
     #[test]

@@ -1,19 +1,15 @@
 use chacha20::{ChaCha20, KeyIvInit, cipher::StreamCipher};
 use serde::{Deserialize, Serialize};
-<<<<<<< HEAD
 use tallyproof_registry::{Bytes, PublicKey, Registry, Secret, SecretKey};
-use tallyproof_sketch::{Digest, Query, Report, Serial, Verdicts};
-||||||| 9816bd34
-use tallyproof_registry::{Bytes, PublicKey, Secret, SecretKey};
-use tallyproof_sketch::{Digest, Query, Serial, Verdicts};
-=======
-use tallyproof_registry::{Bytes, PublicKey, Secret, SecretKey, Signature};
-use tallyproof_sketch::{Digest, Fingerprint, Fingerprints, Query, Serial, Verdicts};
->>>>>>> draft
+use tallyproof_sketch::{Digest, Fingerprint, Fingerprints, Query, Report, Serial, Verdicts};
 
-use super::{Contents, Hint, MovedStore, Prompt, QuestionText, questions};
+use super::{Contents, Hint, More, MovedStore, Prompt, QuestionText, questions};
 
 const DOMAIN: &[u8] = b"tallyproof sweep v5";
+
+/// The numbers of a sweep's extensions.
+const EXTENT: u8 = 1;
+const GROUPED: u8 = 2;
 
 /// A nonce starts with a date, which only agents of earlier releases read. See journal/handover.md.
 const DATE_BYTES: usize = size_of::<u32>();
@@ -21,7 +17,7 @@ const DATE_BYTES: usize = size_of::<u32>();
 /// The start of a signed sweep's digest, by which messages name it.
 pub type SweepId = Bytes<8>;
 
-/// The questions that are being put to the fleet at one moment. A later release may append fields,
+/// The questions that are being put to the fleet at one moment. Extensions may follow it,
 /// which the signature covers and which relays pass on unread.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sweep {
@@ -37,7 +33,7 @@ pub struct Sweep {
     pub moved: Vec<MovedStore>,
     /// The questions, compressed and encrypted for the agents. The signature covers them.
     pub questions: Vec<u8>,
-    /// How many of the queries have a fingerprint in each receipt. It is appended unless it is 0.
+    /// How many of the queries have a fingerprint in each receipt. It travels in an extension.
     #[serde(skip)]
     pub grouped: u8,
 }
@@ -51,7 +47,7 @@ pub struct Extent {
 }
 
 impl Extent {
-    const MAX_BYTES: usize = 10;
+    const MAX_BYTES: usize = 13;
 
     pub fn of(registry: &Registry) -> Self {
         Self { agents: registry.agents.len() as u32, relays: registry.relays.len() as u32 }
@@ -68,6 +64,7 @@ pub struct SignedSweep {
     pub sweep: Sweep,
     pub bytes: Vec<u8>,
     pub digest: Digest,
+    extent: Option<Extent>,
 }
 
 impl Sweep {
@@ -138,32 +135,29 @@ impl Sweep {
         if room < MovedStore::MAX_BYTES {
             self.moved.clear();
         }
-<<<<<<< HEAD
-        let bytes = match extent.filter(|_| room >= MovedStore::MAX_BYTES + Extent::MAX_BYTES) {
-            Some(extent) => postcard::to_stdvec(&(&self, extent)),
-            None => postcard::to_stdvec(&self),
+        let extent = extent.filter(|_| room >= MovedStore::MAX_BYTES + Extent::MAX_BYTES);
+        let grouped = Some(self.grouped).filter(|&it| it > 0);
+        let more = More::default().with_any(EXTENT, extent).with_any(GROUPED, grouped);
+        let bytes = match more.0.is_empty() {
+            true => postcard::to_stdvec(&self),
+            false => postcard::to_stdvec(&(&self, more)),
         };
         let mut bytes = bytes.expect("a sweep always encodes");
-||||||| 9816bd34
-        let mut bytes = postcard::to_stdvec(&self).expect("a sweep always encodes");
-=======
-        let mut bytes = postcard::to_stdvec(&self).expect("a sweep always encodes");
-        bytes.extend(Some(self.grouped).filter(|&it| it > 0));
->>>>>>> draft
         bytes.extend(fleet.sign(&[DOMAIN, &bytes].concat()).0);
-        SignedSweep { sweep: self, digest: Bytes(blake3::hash(&bytes).into()), bytes }
+        SignedSweep { sweep: self, digest: Bytes(blake3::hash(&bytes).into()), bytes, extent }
     }
 }
 
 impl SignedSweep {
     /// `None` unless `bytes` are the sweep that has this ID.
     pub fn parse(id: SweepId, bytes: &[u8]) -> Option<Self> {
-        let (mut sweep, rest): (Sweep, _) = postcard::take_from_bytes(bytes).ok()?;
-        sweep.grouped = if rest.len() > size_of::<Signature>() { rest[0] } else { 0 };
-        (usize::from(sweep.grouped) <= Fingerprints::MAX).then_some(())?;
-        let signed =
-            Self { sweep, digest: Bytes(blake3::hash(bytes).into()), bytes: bytes.to_vec() };
-        (signed.id() == id && signed.sweep.queries() <= Verdicts::MAX_QUERIES).then_some(signed)
+        let (sweep, more) = More::after(bytes.split_last_chunk::<64>()?.0)?;
+        let sweep = Sweep { grouped: more.get(GROUPED).unwrap_or(0), ..sweep };
+        let fits = sweep.queries() <= Verdicts::MAX_QUERIES
+            && usize::from(sweep.grouped) <= Fingerprints::MAX;
+        let digest = Bytes(blake3::hash(bytes).into());
+        let signed = Self { sweep, digest, bytes: bytes.to_vec(), extent: more.get(EXTENT) };
+        (fits && signed.id() == id).then_some(signed)
     }
 
     pub fn is_by(&self, fleet: &PublicKey) -> bool {
@@ -172,10 +166,9 @@ impl SignedSweep {
         })
     }
 
-    /// Relays reject any report beyond it. It stands between the sweep and the signature, if at all.
+    /// Relays reject any report beyond it.
     pub fn extent(&self) -> Option<Extent> {
-        let start = postcard::experimental::serialized_size(&self.sweep).ok()?;
-        postcard::from_bytes(self.bytes.split_last_chunk::<64>()?.0.get(start..)?).ok()
+        self.extent
     }
 
     pub fn id(&self) -> SweepId {
@@ -200,8 +193,7 @@ mod tests {
 
     use super::*;
     use crate::wire::{
-        Definitions, Method, More, Order, PartId, Task, Turn, WitnessRequest, Work, fits,
-        split_requests,
+        Definitions, Method, Order, PartId, Task, Turn, WitnessRequest, Work, fits, split_requests,
     };
 
     const SECRET: Secret = Bytes([1; 32]);
@@ -268,6 +260,22 @@ mod tests {
             };
             assert!(fits(&order, sweep.bytes.len()));
         }
+    }
+
+    #[test]
+    fn each_extension_of_a_sweep_is_read_whichever_others_it_has() {
+        let key = SecretKey::from_seed([3; 32]);
+        let extents = [None, Some(Extent { agents: 400_000, relays: 3000 })];
+        for (grouped, extent) in [0, 8].into_iter().flat_map(|it| extents.map(|own| (it, own))) {
+            let sent = Sweep { grouped, ..sweep(&[&"true".into()]) }.sign_with(extent, &key);
+            let read = SignedSweep::parse(sent.id(), &sent.bytes).unwrap();
+            assert_eq!((read.extent(), read.sweep), (extent, sent.sweep));
+        }
+
+        let more = More::default().with(99, &"later").with(GROUPED, &2_u8);
+        let bytes = postcard::to_stdvec(&(sweep(&[&"true".into()]), more, Bytes([0; 64]))).unwrap();
+        let id = Bytes::truncated(blake3::hash(&bytes).as_bytes());
+        assert_eq!(SignedSweep::parse(id, &bytes).unwrap().sweep.grouped, 2);
     }
 
     #[test]

@@ -74,6 +74,8 @@ pub enum Doubt {
     MatchesForgotten,
     /// Unheard hosts have an agent that cannot read this release's datagrams.
     AgentsOutdated,
+    /// Some matches have an agent that is too old to send the value of `group_by`.
+    AgentsTooOld,
 
     /// A code of a later release.
     #[serde(other)]

@@ -2,26 +2,8 @@
 
 use tallyproof_registry::{AgentId, Registry};
 
-<<<<<<< HEAD
 use super::{MAX_LISTED_HOSTS, Shortfall, Statement, Version, sorted};
-||||||| 9816bd34
-use super::{MAX_LISTED_HOSTS, Statement, Version, sorted};
-=======
-use super::{Evidence, MAX_LISTED_HOSTS, Statement, Version, sorted};
->>>>>>> draft
-use crate::{
-<<<<<<< HEAD
-    AgentSet, Answer, Coverage, Doubt, NamedRelay, Rank, Sample, Status, Tally, Verdict,
-    groups::{Breakdown, Draw},
-||||||| 9816bd34
-    ALL_SWITCHED_OFF, AgentSet, Answer, Coverage, NamedRelay, REGISTRY_INCOMPLETE, Rank, Sample,
-    Status, Tally, Verdict,
-    groups::{Breakdown, Draw},
-=======
-    ALL_SWITCHED_OFF, AgentSet, Answer, Coverage, NamedRelay, REGISTRY_INCOMPLETE, Rank, Sample,
-    Status, Tally, Verdict,
->>>>>>> draft
-};
+use crate::{AgentSet, Answer, Coverage, Doubt, NamedRelay, Rank, Sample, Status, Verdict};
 
 const NOT_ASKED_YET: &str = "the only hosts that could match have just enrolled or moved, or were \
     turned away, so none was asked; ask again in a few seconds";
@@ -34,14 +16,6 @@ const ALL_SWITCHED_OFF: &str = "the hosts that could match, by their labels, are
 const REGISTRY_INCOMPLETE: &str = "the registry may lack hosts; see `tallyproof restore status`";
 
 impl Statement {
-    /// Like [`Self::conclude`], for a monitor's check that requested no witnesses. It proves nothing
-    /// to others, so the evidence is not signed, and the answer has no `evidence_version`.
-    pub fn conclude_unsigned(self, registry: &Registry, members: &[AgentId]) -> (Answer, Evidence) {
-        let answer = Answer { evidence_version: None, ..self.answer(registry, members) };
-        let (count, status) = (answer.count, answer.status);
-        (answer, Evidence { statement: self, count, status, signature: Default::default() })
-    }
-
     pub(super) fn answer(&self, registry: &Registry, members: &[AgentId]) -> Answer {
         let Coverage { fleet, scope, matched, failed, failed_in_scope, not_asked, .. } =
             self.coverage;
@@ -56,12 +30,13 @@ impl Statement {
         let name = |agent: AgentId| registry.agents[agent.index()].host.clone();
         let some = |set: &AgentSet| sorted(set.iter().take(MAX_LISTED_HOSTS).map(name));
         let breakdown = self.breakdown(registry, &sample, &tally);
+        let too_old = breakdown.as_ref().map_or(0, |it| it.too_old);
         let [estimate, complement_estimate] = self.estimates(members);
         // Evidence of 0.2.0 took some of the absent hosts for random ones.
         let is_certain = u64::from(self.coverage.in_unheard_stores) >= self.coverage.scope.absent();
         let not_matched = match self.version {
             Version::V3 => fleet.heard.saturating_sub(matched),
-            Version::V4 => fleet.heard.saturating_sub(matched).saturating_sub(failed),
+            Version::V4 | Version::V5 => fleet.heard.saturating_sub(matched).saturating_sub(failed),
         };
         let mut answer = Answer {
             id: self.id,
@@ -88,7 +63,7 @@ impl Statement {
             unnamed_groups: breakdown
                 .as_ref()
                 .and_then(|it| it.unnamed)
-                .filter(|_| self.version >= Version::V4),
+                .filter(|_| self.version >= Version::V5),
             groups_summary: breakdown.as_ref().and_then(|it| it.summary.clone()),
             other_groups: breakdown.as_ref().and_then(|it| it.others),
             unheard_groups: breakdown.as_ref().map(|it| it.unheard.clone()).unwrap_or_default(),
@@ -134,10 +109,13 @@ impl Statement {
         if self.version >= Version::V4 && answer.has_no_group_value() {
             answer.warn([Doubt::NoGroupValue.saying(NO_GROUP_VALUE)]);
         }
-        answer.allow_for_unregistered(unregistered.into());
-        if registry_incomplete {
-            answer.allow_for_any_number();
+        if too_old > 0 {
+            answer.warn([Doubt::AgentsTooOld.saying(format!(
+                "{too_old} of the matches run an agent that is too old to send a value, so they may \
+                 be in any group. `tallyproof host rollout` shows the agents' versions."
+            ))]);
         }
+        answer.allow_for_unregistered(unregistered.into());
         if registry_incomplete && self.coverage.open_ended {
             answer.allow_for_any_number();
         }
@@ -146,12 +124,12 @@ impl Statement {
 
     fn status(&self, sample: &Sample, has_count: bool) -> (Status, Option<String>) {
         let effect = if has_count { "the count may be low" } else { "there is no count" };
-<<<<<<< HEAD
         let reason = match self.shortfall(sample) {
             None => return (Status::Verified, None),
             Some(Shortfall::Alarm(it)) => return (Status::Suspect, Some(self.reason(it, effect))),
             Some(Shortfall::OutOfTime) => {
-                format!("time ran out before the fleet had answered, so {effect}; ask again")
+                let step = self.extensions.obstacle().map_or("ask again", |it| it.advice());
+                format!("time ran out before the fleet had answered, so {effect}; {step}")
             }
             Some(Shortfall::NotAskedYet) => NOT_ASKED_YET.into(),
             Some(Shortfall::Failure(failure)) => failure.to_string(),
@@ -159,38 +137,6 @@ impl Statement {
             Some(Shortfall::NoneHeardInScope) => ALL_SWITCHED_OFF.into(),
         };
         (Status::Incomplete, Some(reason))
-||||||| 9816bd34
-        if let Some(alarm) = tally.alarm {
-            (Status::Suspect, Some(self.reason(alarm, effect)))
-        } else if !self.complete {
-            let cause = "time ran out before the fleet had answered";
-            (Status::Incomplete, Some(format!("{cause}, so {effect}; ask again")))
-        } else if let Some(failure) = tally.failure {
-            (Status::Incomplete, Some(failure.to_string()))
-        } else if self.coverage.registry_incomplete {
-            (Status::Incomplete, Some(REGISTRY_INCOMPLETE.into()))
-        } else if self.version >= Version::V4 && self.coverage.hears_none_in_scope() {
-            (Status::Incomplete, Some(ALL_SWITCHED_OFF.into()))
-        } else {
-            (Status::Verified, None)
-        }
-=======
-        if let Some(alarm) = tally.alarm {
-            (Status::Suspect, Some(self.reason(alarm, effect)))
-        } else if !self.complete {
-            let cause = "time ran out before the fleet had answered";
-            let step = self.obstacle.map_or("ask again", |it| it.advice());
-            (Status::Incomplete, Some(format!("{cause}, so {effect}; {step}")))
-        } else if let Some(failure) = tally.failure {
-            (Status::Incomplete, Some(failure.to_string()))
-        } else if self.coverage.registry_incomplete {
-            (Status::Incomplete, Some(REGISTRY_INCOMPLETE.into()))
-        } else if self.version >= Version::V4 && self.coverage.hears_none_in_scope() {
-            (Status::Incomplete, Some(ALL_SWITCHED_OFF.into()))
-        } else {
-            (Status::Verified, None)
-        }
->>>>>>> draft
     }
 
     /// The matches and the non-matches that signed, each scaled up from the members under its
@@ -206,7 +152,7 @@ impl Statement {
         }
         let is_no = |verdict| match self.version {
             Version::V3 => verdict != Verdict::Match,
-            Version::V4 => verdict == Verdict::NoMatch,
+            Version::V4 | Version::V5 => verdict == Verdict::NoMatch,
         };
         let signed =
             [self.matches().count(), self.witnesses.iter().filter(|it| is_no(it.verdict)).count()];

@@ -32,7 +32,7 @@ impl Statement {
     /// Each match that signed must be in the group of the fingerprint that it signed. An unnamed
     /// group has no fingerprint here, so its witnesses must have one that no other group has.
     pub(super) fn check_groups(&self) -> Result<(), Rejection> {
-        let by_fingerprint = self.group_by.as_deref().filter(|_| self.version >= Version::V4);
+        let by_fingerprint = self.group_by.as_deref().filter(|_| self.version >= Version::V5);
         let is_shaped = self.groups.is_some() == by_fingerprint.is_some_and(Label::is_not_one)
             && self.witnesses.iter().all(|it| it.fingerprint.is_some() == by_fingerprint.is_some());
         is_shaped.then_some(()).ok_or(Rejection::WrongGroups)?;

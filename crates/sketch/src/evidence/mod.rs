@@ -2,7 +2,7 @@
 
 mod answer;
 mod checks;
-mod extract;
+mod extensions;
 mod groups;
 mod host_sets;
 mod hosts;
@@ -20,14 +20,11 @@ use self::checks::{Checker, signed_bytes};
 use self::old::OldEvidence;
 pub use self::{
     checks::Rejection,
+    extensions::Extensions,
     host_sets::{Absence, HostOutcome, HostSets},
     hosts::{AgentList, HostList, HostLists, HostState},
-<<<<<<< HEAD
-    shortfall::Shortfall,
-||||||| 9816bd34
-=======
     obstacle::Obstacle,
->>>>>>> draft
+    shortfall::Shortfall,
     version::Version,
 };
 use crate::{
@@ -115,9 +112,8 @@ pub struct Statement {
     /// Relays that sent false witnesses, and have no entry in `proofs`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub suspected_forgers: Vec<String>,
-    /// What kept the missing hosts from being heard, if that was not in their stores.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub obstacle: Option<Obstacle>,
+    #[serde(default, skip_serializing_if = "Extensions::is_empty")]
+    pub extensions: Extensions,
 }
 
 /// A witness with its seal opened.
@@ -127,10 +123,10 @@ pub struct OpenedWitness {
     pub agent: AgentId,
     pub verdict: Verdict,
     pub salt: Bytes<16>,
-    /// Only if the question has groups.
+    /// Only if the question has groups. Zeros unless the host matches and has sent one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fingerprint: Option<Fingerprint>,
-    /// In its place before version 4.
+    /// In its place before version 5.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub value: Option<GroupValue>,
     pub signature: Signature,
@@ -167,7 +163,7 @@ impl AnyEvidence {
 }
 
 impl Statement {
-    pub const VERSION: Version = Version::V4;
+    pub const VERSION: Version = Version::V5;
 
     /// Works out the answer, and signs the evidence for it. `members` are the agents that count
     /// in the statement's version of the registry.
@@ -223,7 +219,7 @@ impl Statement {
 }
 
 impl Evidence {
-    /// Reads evidence of version 3 or 4. Layout and the order of keys do not matter.
+    /// Reads evidence of version 3 or later. Layout and the order of keys do not matter.
     pub fn from_json(json: &[u8]) -> Result<Self, Rejection> {
         parse_strictly(json)
     }

@@ -6,12 +6,13 @@ use crate::Alarm;
 impl Statement {
     pub(super) fn reason(&self, alarm: Alarm, effect: &str) -> String {
         let (cut_off, stores) = (self.hosts.cut_off.len(), self.unheard_stores.len());
+        let obstacle = self.extensions.obstacle();
         let is_about_loss = matches!(
-            (alarm, self.obstacle),
+            (alarm, obstacle),
             (Alarm::Unheard { .. } | Alarm::UnheardInScope { .. } | Alarm::Bypassed { .. }, _)
                 | (Alarm::Withheld { .. }, Some(Obstacle::QuerierCutOff | Obstacle::LossyQuerier))
         );
-        if let Some(obstacle) = self.obstacle.filter(|_| is_about_loss) {
+        if let Some(obstacle) = obstacle.filter(|_| is_about_loss) {
             return format!("{alarm}, so {effect}; {}", obstacle.advice());
         }
         let (detail, step) = match alarm {

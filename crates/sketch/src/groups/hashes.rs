@@ -1,13 +1,15 @@
-//! A SHA-256 in hexadecimal is too long for a group value. So it can travel as a mark and its base64.
+//! A SHA-256 in hexadecimal is too long for a group value. So evidence version 4 can have it as a
+//! mark and its base64.
 
 use base64::{Engine, prelude::BASE64_STANDARD_NO_PAD as BASE64};
 
 /// For small and for capital letters. JSON has no control character but in an escape.
 const MARKS: [char; 2] = ['\u{1}', '\u{2}'];
-const DIGITS: usize = 64;
 const PACKED_BYTES: usize = 43;
 
+#[cfg(test)]
 pub fn pack(mut json: &str) -> String {
+    const DIGITS: usize = 64;
     let mut packed = String::new();
     while let Some(first) = json.chars().next() {
         let hash = json.get(..DIGITS).and_then(|digits| {

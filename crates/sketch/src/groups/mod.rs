@@ -1,12 +1,8 @@
 //! The matches, broken down by the value of an expression.
 
-<<<<<<< HEAD
-mod hashes;
-||||||| 9816bd34
-=======
 mod grouping;
+mod hashes;
 mod hosts;
->>>>>>> draft
 mod interval;
 mod summary;
 mod value;
@@ -26,7 +22,7 @@ pub use self::{
 };
 use crate::{
     AskOptions,
-    values::{Paging, Shown},
+    values::{HostValue, Paging, Shown},
 };
 
 /// The most values that an answer lists, unless they are stores or regions.
@@ -37,33 +33,11 @@ pub const MAX_GROUPS: usize = 100;
 pub struct Group {
     #[serde(flatten)]
     pub shown: Shown,
-    /// How many matches have it. Before evidence version 4 it is an estimate, unless the answer has
+    /// How many matches have it. Before evidence version 5 it is an estimate, unless the answer has
     /// `groups_exact`.
     pub count: u64,
-    /// Allows that all the hosts which gave no verdict are in this group.
+    /// Allows that all the hosts which gave no verdict, or no value, are in this group.
     pub interval: [u64; 2],
-<<<<<<< HEAD
-    /// The value's JSON is longer than 64 bytes. `value` is how it starts, as a string. With no
-    /// `digest`, the group has every value that starts so. A value with a key that starts with
-    /// `$serde_json::private::` is given in the same way, whole.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub cut: bool,
-    /// Tells a value that was cut from others with the same start: how the SHA-256 of its JSON begins.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub digest: Option<String>,
-    /// `group_by` failed on these hosts, so `value` is null. Every other group's interval allows for them.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub failed: bool,
-||||||| 9816bd34
-    /// The value's JSON is longer than 64 bytes. `value` is how it starts, as a string, and the
-    /// group has every value that starts so. A value with a key that starts with
-    /// `$serde_json::private::` is given in the same way, whole.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub cut: bool,
-    /// `group_by` failed on these hosts, so `value` is null.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub failed: bool,
-=======
 }
 
 impl std::ops::Deref for Group {
@@ -104,11 +78,15 @@ impl Label {
 }
 
 impl AskOptions {
+    /// Its `group_by`, if hosts must be asked for that.
+    pub fn asked_group_by(&self) -> Option<&str> {
+        self.group_by.as_deref().filter(|it| Label::is_not_one(it))
+    }
+
     /// Whether each host's receipt has a fingerprint for this question.
     pub fn needs_fingerprints(&self) -> bool {
-        self.group_by.as_deref().is_some_and(Label::is_not_one)
+        self.asked_group_by().is_some()
     }
->>>>>>> draft
 }
 
 /// The matches whose values are too many to list.
@@ -131,29 +109,36 @@ pub(crate) struct Breakdown {
     /// `None` for an estimate.
     pub unnamed: Option<u64>,
     pub summary: Option<GroupsSummary>,
+    /// How many matches have [`HostValue::too_old`].
+    pub too_old: u64,
 }
 
 impl Breakdown {
-    /// Any group may lack all of the `most_missing` matches.
+    /// Any group may lack all of the `most_missing` matches, and those that gave no value.
     pub fn of_grouping(grouping: &Grouping, most_missing: u64) -> Self {
-        let (counts, interval) = (grouping.counts(), |count| [count, count + most_missing]);
+        let counts = grouping.counts();
+        let with = |value| grouping.values.binary_search(&value).map_or(0, |at| counts[at]);
+        let (failed, too_old) = (with(HostValue::failed()), with(HostValue::too_old()));
+        let matches = grouping.of_matches.len() as u64;
+        let interval = |count, may_gain: u64| [count, matches.min(count + may_gain) + most_missing];
         let largest = Paging { limit: Some(MAX_GROUPS), ..Paging::default() };
         let largest = largest.page(counts.iter().copied().zip(0..)).keys;
-        let count = grouping.of_matches.len() as u64 - largest.iter().map(|it| it.0).sum::<u64>();
+        let count = matches - largest.iter().map(|it| it.0).sum::<u64>();
         let values = counts.len() - largest.len();
-        let group =
-            |(count, at)| Group { shown: grouping.shown(at), count, interval: interval(count) };
+        let group = |(count, at)| {
+            let shown = grouping.shown(at);
+            let may_gain = failed + too_old - if shown.failed { count } else { 0 };
+            Group { shown, count, interval: interval(count, may_gain) }
+        };
+        let others = OtherGroups { values, count, interval: interval(count, failed + too_old) };
         Self {
             groups: largest.into_iter().map(group).collect(),
-            others: (values > 0).then_some(OtherGroups {
-                values,
-                count,
-                interval: interval(count),
-            }),
+            others: (values > 0).then_some(others),
             unheard: Vec::new(),
-            exact: true,
+            exact: grouping.values.iter().all(HostValue::is_known),
             unnamed: Some(grouping.unnamed.into()),
             summary: GroupsSummary::new(&grouping.values, &counts),
+            too_old,
         }
     }
 
@@ -185,20 +170,11 @@ impl Breakdown {
             (count, [low.min(count), count.max(high + most_missed(high))])
         };
         let groups: Vec<_> = (seen.into_iter())
-<<<<<<< HEAD
-            .map(|(Shown { value, cut, digest, failed }, seen)| {
-                let own = draw.interval(seen);
-                let (count, interval) = estimate(seen, if failed { own } else { with_failed(own) });
-                Group { value, count, interval, cut, digest, failed }
-||||||| 9816bd34
-            .map(|(Shown { value, cut, failed }, seen)| {
-                let (count, interval) = estimate(seen, draw.interval(seen));
-                Group { value, count, interval, cut, failed }
-=======
             .map(|(shown, seen)| {
-                let (count, interval) = estimate(seen, draw.interval(seen));
+                let own = draw.interval(seen);
+                let range = if shown.failed { own } else { with_failed(own) };
+                let (count, interval) = estimate(seen, range);
                 Group { shown, count, interval }
->>>>>>> draft
             })
             .collect();
         let others = (!rest.is_empty()).then(|| {
@@ -209,18 +185,7 @@ impl Breakdown {
             let (count, interval) = estimate(seen, with_failed(range));
             OtherGroups { values: rest.len(), count, interval }
         });
-<<<<<<< HEAD
-        Self {
-            groups,
-            others,
-            unheard: Vec::new(),
-            exact: are_distinct && draw.matches == witnessed,
-        }
-||||||| 9816bd34
-        Self { groups, others, unheard: Vec::new(), exact: draw.matches == witnessed }
-=======
-        Self { groups, others, exact: draw.matches == witnessed, ..Self::default() }
->>>>>>> draft
+        Self { groups, others, exact: are_distinct && draw.matches == witnessed, ..Self::default() }
     }
 
     /// Exact groups, if `group_by` is a label that the registry has for every host. A group's
@@ -239,20 +204,7 @@ impl Breakdown {
         let (mut groups, mut unheard): (Vec<_>, Vec<_>) = (labels.into_iter())
             .map(|(label, (count, unknown))| {
                 let interval = [count, count + unknown.min(most_missing)];
-<<<<<<< HEAD
-                Group {
-                    value: label.into(),
-                    count,
-                    interval,
-                    cut: false,
-                    digest: None,
-                    failed: false,
-                }
-||||||| 9816bd34
-                Group { value: label.into(), count, interval, cut: false, failed: false }
-=======
                 Group { shown: serde_json::Value::from(label).into(), count, interval }
->>>>>>> draft
             })
             .filter(|group| group.interval[1] > 0)
             .partition(|group| group.count > 0);

@@ -1,102 +1,27 @@
 use serde::{Deserialize, Serialize};
 
-<<<<<<< HEAD
-use serde::{Deserialize, Deserializer, Serialize};
-use serde_json::Value;
-use sha2::{Digest, Sha256};
-||||||| 9816bd34
-use serde::{Deserialize, Deserializer, Serialize};
-use serde_json::Value;
-=======
-use crate::values::{Literal, Shown};
->>>>>>> draft
-
-<<<<<<< HEAD
 use super::hashes;
+use crate::values::{Literal, Shown};
 
-/// The value of `group_by` on one host: its JSON, made to fit 64 bytes, or empty if evaluation failed.
-||||||| 9816bd34
-/// The value of `group_by` on one host: up to 64 bytes of its JSON, or empty if evaluation failed.
-=======
-/// The value of `group_by` as a host signed it before evidence version 4: up to 64 bytes of its JSON, or
-/// empty if evaluation failed.
->>>>>>> draft
+/// The value of `group_by` as a host signed it before evidence version 5: its JSON, made to fit 64
+/// bytes, or empty if evaluation failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct GroupValue([u8; GroupValue::BYTES]);
 
-<<<<<<< HEAD
-/// A value as a group shows it.
-pub(super) struct Shown {
-    pub value: Value,
-    pub cut: bool,
-    pub digest: Option<String>,
-    pub failed: bool,
-}
-
-/// JSON as it is written. `Value` gives some keys a meaning of its own, and fails on others' use of
-/// them, which would make the whole answer unreadable.
-#[derive(Serialize, Deserialize)]
-#[serde(untagged)]
-enum Literal {
-    List(Vec<Literal>),
-    Map(BTreeMap<String, Literal>),
-    Single(Value),
-}
-
-const RESERVED_KEYS: &str = "$serde_json::private::";
-
-||||||| 9816bd34
-/// A value as a group shows it.
-pub(super) struct Shown {
-    pub value: Value,
-    pub cut: bool,
-    pub failed: bool,
-}
-
-/// JSON as it is written. `Value` gives some keys a meaning of its own, and fails on others' use of
-/// them, which would make the whole answer unreadable.
-#[derive(Serialize, Deserialize)]
-#[serde(untagged)]
-enum Literal {
-    List(Vec<Literal>),
-    Map(BTreeMap<String, Literal>),
-    Single(Value),
-}
-
-const RESERVED_KEYS: &str = "$serde_json::private::";
-
-=======
->>>>>>> draft
 /// The longest escape in JSON, `\u0000`, which a cut may have split.
 const ESCAPE_BYTES: usize = 6;
 
 /// Comes between the start of a long value and its digest.
 const CUT: char = '\u{3}';
-const DIGEST_BYTES: usize = 6;
 
 impl GroupValue {
-    /// A value with more JSON than this has no digest.
-    pub const MAX_JSON_BYTES: usize = 16 << 10;
     /// Every value is padded to this size, so that its length tells a relay nothing.
     pub const BYTES: usize = 64;
     pub const EMPTY: Self = Self([0; Self::BYTES]);
 
-    /// The value with this JSON: whole if it fits, or does with its hashes packed. Otherwise it is the
-    /// start, and a digest that tells it from other values with that start.
-    pub fn of(json: &str) -> Self {
-        if json.len() <= Self::BYTES || json.len() > Self::MAX_JSON_BYTES {
-            return Self::new(json);
-        }
-        let packed = (json.len() < 2 * Self::BYTES).then(|| hashes::pack(json));
-        Self::new(&packed.filter(|it| it.len() <= Self::BYTES).unwrap_or_else(|| {
-            let end = format!("{CUT}{}", hex::encode(&Sha256::digest(json)[..DIGEST_BYTES]));
-            json[..json.floor_char_boundary(Self::BYTES - end.len())].to_owned() + &end
-        }))
-    }
-
     /// Its JSON, or as much of the start as it has. That is empty if it failed.
-    pub fn json(&self) -> String {
+    fn json(&self) -> String {
         let start = self.text().split_once(CUT).map_or(self.text(), |(start, _)| start);
         hashes::unpack(start).unwrap_or_else(|| start.into())
     }
@@ -123,48 +48,19 @@ impl GroupValue {
 
     /// Decodes the value. Text that is not valid JSON is a string, list or map that was truncated.
     pub(super) fn shown(&self) -> Shown {
-<<<<<<< HEAD
         let (text, digest) = (&*self.json(), self.text().split_once(CUT).map(|it| it.1.to_owned()));
         if let (Ok(literal), None) = (serde_json::from_str::<Literal>(text), &digest) {
-            return Shown {
-                value: literal.to_value(),
-                cut: literal.is_reserved(),
-                digest,
-                failed: false,
-            };
-||||||| 9816bd34
-        let text = self.text();
-        if let Ok(literal) = serde_json::from_str::<Literal>(text) {
-            return Shown { value: literal.to_value(), cut: literal.is_reserved(), failed: false };
-=======
-        let text = self.text();
-        if let Ok(literal) = serde_json::from_str::<Literal>(text) {
             return Shown { cut: literal.is_reserved(), ..literal.to_value().into() };
->>>>>>> draft
         }
-<<<<<<< HEAD
         if self.text().is_empty() {
-            return Shown { value: Value::Null, cut: false, digest, failed: true };
-||||||| 9816bd34
-        if text.is_empty() {
-            return Shown { value: Value::Null, cut: false, failed: true };
-=======
-        if text.is_empty() {
             return Shown { failed: true, ..Shown::default() };
->>>>>>> draft
         }
         let close = |less| {
             let start = text.get(..text.len().checked_sub(less)?)?;
             serde_json::from_str::<String>(&format!("{start}\"")).ok()
         };
         let start = (0..ESCAPE_BYTES).find_map(close).unwrap_or_else(|| text.into());
-<<<<<<< HEAD
-        Shown { value: start.into(), cut: true, digest, failed: false }
-||||||| 9816bd34
-        Shown { value: start.into(), cut: true, failed: false }
-=======
-        Shown { value: start.into(), cut: true, ..Shown::default() }
->>>>>>> draft
+        Shown { value: start.into(), cut: true, digest, ..Shown::default() }
     }
 }
 
@@ -186,9 +82,22 @@ impl From<GroupValue> for String {
 #[cfg(test)]
 mod tests {
     use serde_json::{Value, json};
+    use sha2::{Digest, Sha256};
 
     use super::*;
     use crate::values::read;
+
+    /// What agents of 0.2.1 made of this JSON: itself if it fits, or does with its hashes packed.
+    /// Otherwise its start, and a digest that tells it from other values with that start.
+    fn signed(json: &str) -> GroupValue {
+        let fits = |it: &String| it.len() <= GroupValue::BYTES;
+        GroupValue::new(&[json.into(), hashes::pack(json)].into_iter().find(fits).unwrap_or_else(
+            || {
+                let end = format!("{CUT}{}", hex::encode(&Sha256::digest(json)[..6]));
+                json[..json.floor_char_boundary(GroupValue::BYTES - end.len())].to_owned() + &end
+            },
+        ))
+    }
 
     fn shown(value: &Value) -> (Value, bool) {
         let Shown { value, cut, .. } = GroupValue::new(&value.to_string()).shown();
@@ -222,7 +131,7 @@ mod tests {
             for value in
                 [json!(hash), json!([hash]), json!(format!("sha256:{hash}")), json!({ "é": hash })]
             {
-                let Shown { value: shown, cut, .. } = GroupValue::of(&value.to_string()).shown();
+                let Shown { value: shown, cut, .. } = signed(&value.to_string()).shown();
                 assert_eq!((shown, cut), (value, false));
             }
         }
@@ -233,7 +142,7 @@ mod tests {
         fn different_values_are_shown_differently(start in "[0-9a-f]{0,70}.{0,70}", ends: [char; 2]) {
             let [one, other] = ends.map(|end| {
                 let whole = format!("{start}{end}");
-                let Shown { value, digest, .. } = GroupValue::of(&json!(whole).to_string()).shown();
+                let Shown { value, digest, .. } = signed(&json!(whole).to_string()).shown();
                 assert!(whole.starts_with(value.as_str().unwrap()));
                 (value, digest)
             });

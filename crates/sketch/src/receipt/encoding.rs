@@ -1,8 +1,8 @@
 //! A receipt on the wire, where a run that is not named takes no room.
 //!
 //! The first byte has the verdicts' lowest six bits, and says whether their other bits follow, and
-//! whether the run does. If those bits are given as 0, the fingerprints follow, and then the real bits.
-//! So a receipt without fingerprints pays nothing for them. The tag comes last.
+//! whether the run does. If those bits are given as 0, extensions follow, and then the real bits.
+//! So a receipt without any pays nothing for them. The tag comes last.
 
 use std::fmt;
 
@@ -10,12 +10,16 @@ use serde::de::{self, SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{Ciphertext, Fingerprints, Receipt};
+use super::{Ciphertext, Fingerprint, Receipt};
+use crate::More;
 
 const LOW_BITS: u32 = 6;
 const HAS_RUN: u8 = 1 << LOW_BITS;
 const HAS_HIGH_BITS: u8 = HAS_RUN << 1;
-const MOST_FIELDS: usize = 6 + Fingerprints::MAX;
+const MOST_FIELDS: usize = 6;
+
+/// The extension that has the fingerprints.
+const FINGERPRINTS: u8 = 1;
 
 impl Serialize for Receipt {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
@@ -25,8 +29,8 @@ impl Serialize for Receipt {
         let mut fields = to.serialize_tuple(MOST_FIELDS)?;
         fields.serialize_element(&(flags | (verdicts as u8 % HAS_RUN)))?;
         if !fingerprints.is_empty() {
-            fields.serialize_element(&[0, fingerprints.len() as u8])?;
-            fingerprints.iter().try_for_each(|it| fields.serialize_element(it))?;
+            fields
+                .serialize_element(&(0_u8, More::default().with(FINGERPRINTS, &&*fingerprints)))?;
         }
         high.map_or(Ok(()), |it| fields.serialize_element(&it))?;
         self.run.map_or(Ok(()), |it| fields.serialize_element(&it.to_be_bytes()))?;
@@ -53,16 +57,15 @@ impl<'de> Visitor<'de> for Fields {
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Receipt, A::Error> {
         let first: u8 = next(&mut fields)?;
         let mut high = (first & HAS_HIGH_BITS > 0).then(|| next(&mut fields)).transpose()?;
-        let mut fingerprints = Fingerprints::default();
+        let mut fingerprints = Vec::<Fingerprint>::new();
         if high == Some(0_u128) {
-            let count: u8 = next(&mut fields)?;
-            fingerprints = (0..count).map(|_| next(&mut fields)).collect::<Result<_, _>>()?;
+            fingerprints = next::<More, _>(&mut fields)?.get(FINGERPRINTS).unwrap_or_default();
             high = Some(next(&mut fields)?);
         }
         let verdicts = high.unwrap_or(0) << LOW_BITS | u128::from(first % HAS_RUN);
         let run = (first & HAS_RUN > 0).then(|| next(&mut fields)).transpose()?;
         Ok(Receipt {
-            ciphertext: Ciphertext { verdicts, fingerprints },
+            ciphertext: Ciphertext { verdicts, fingerprints: fingerprints.into_iter().collect() },
             run: run.map(u32::from_be_bytes),
             tag: u64::from_be_bytes(next(&mut fields)?),
         })
@@ -87,6 +90,13 @@ mod tests {
             let sent = (Receipt { ciphertext, tag: 7, run: Some(1) }, 9_u8);
             assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&sent).unwrap()), Ok(sent));
         }
+    }
+
+    #[test]
+    fn an_unknown_extension_of_a_receipt_is_skipped() {
+        let sent = (HAS_HIGH_BITS | 5, 0_u8, More::default().with(99, &"later"), 0_u8, [0_u8; 8]);
+        let read = postcard::from_bytes(&postcard::to_stdvec(&sent).unwrap());
+        assert_eq!(read, Ok(Receipt { ciphertext: 5.into(), tag: 0, run: None }));
     }
 
     #[test]

@@ -47,7 +47,11 @@ impl FromIterator<Fingerprint> for Fingerprints {
 }
 
 impl HostValue {
+    /// That of [`Self::too_old`] is zeros, which is how a receipt with no fingerprints is read.
     pub fn fingerprint(&self, query: &Digest) -> Fingerprint {
+        if *self == Self::too_old() {
+            return Fingerprint::default();
+        }
         let hash = Sha256::new_with_prefix("tallyproof fingerprint v1").chain_update(query.0);
         Bytes::truncated(&hash.chain_update(self.to_bytes()).finalize())
     }

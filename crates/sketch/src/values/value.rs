@@ -18,7 +18,8 @@ const DIGEST_DIGITS: usize = 32;
 
 /// Equal JSON gives equal values, and any other JSON different ones, however long it is.
 ///
-/// They sort as numbers, then strings, then other JSON by its text, and last [`Self::failed`].
+/// They sort as numbers, then strings, then other JSON by its text, then open lists, then [`Self::failed`], and last
+/// [`Self::too_old`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct HostValue {
     kind: Kind,
@@ -33,17 +34,23 @@ enum Kind {
     Number,
     String,
     Other,
+    /// A list that may lack items, since its host has a gap in it. Its JSON lacks the `]`.
+    OpenList,
     Failed,
+    TooOld,
 }
 
 /// How an encoded value starts, by its kind and whether it is cut.
-const PREFIXES: [(&str, Kind, bool); 6] = [
+const PREFIXES: [(&str, Kind, bool); 9] = [
     ("n:", Kind::Number, false),
     ("s:", Kind::String, false),
     ("S:", Kind::String, true),
     ("j:", Kind::Other, false),
     ("J:", Kind::Other, true),
+    ("g:", Kind::OpenList, false),
+    ("G:", Kind::OpenList, true),
     ("f:", Kind::Failed, false),
+    ("o:", Kind::TooOld, false),
 ];
 
 /// A value as the API gives it.
@@ -53,17 +60,20 @@ pub struct Shown {
     #[serde(deserialize_with = "super::read")]
     pub value: Value,
     /// `value` is only how the value starts, as a string. That is so for one of over 1,024 bytes, or
-    /// of over 64 before evidence version 4. One that is nested over 32 deep, or has a key that
-    /// starts with `$serde_json::private::`, is given in the same way, whole.
+    /// of over 64 before evidence version 5. One that is nested over 32 deep, or has a key that
+    /// starts with `$serde_json::private::`, is given in the same way, whole. So is a list in which its
+    /// host has a gap.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub cut: bool,
     /// The start of the SHA-256 of a value that was cut, which tells apart those that start alike.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<String>)]
-    pub digest: Option<Bytes<16>>,
+    pub digest: Option<String>,
     /// The expression failed on these hosts, so `value` is null.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub failed: bool,
+    /// It `failed` because their agents are too old to send a value.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub too_old: bool,
     /// These hosts have one value, whose text was not fetched, so `value` is null.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub unnamed: bool,
@@ -91,6 +101,11 @@ impl HostValue {
         Self::new(Kind::Failed, "")
     }
 
+    /// Stands for the value of a host whose agent is too old to send one.
+    pub fn too_old() -> Self {
+        Self::new(Kind::TooOld, "")
+    }
+
     pub fn string(text: &str) -> Self {
         Self::new(Kind::String, text)
     }
@@ -98,6 +113,17 @@ impl HostValue {
     /// `None` if it is not JSON.
     pub fn from_json(json: &str) -> Option<Self> {
         Literal::canonical(json).as_ref().map(Self::of)
+    }
+
+    /// `None` unless it is the JSON of a list, less the closing bracket.
+    pub fn from_open_list(json: &str) -> Option<Self> {
+        let whole = Literal::canonical(&format!("{json}]"))?.to_json();
+        Some(Self::new(Kind::OpenList, whole.strip_suffix(']')?))
+    }
+
+    /// Whether all the hosts that have it are known to have the same.
+    pub fn is_known(&self) -> bool {
+        self.kind < Kind::OpenList
     }
 
     fn of(canonical: &Literal) -> Self {
@@ -142,8 +168,9 @@ impl HostValue {
                 (Self::WHOLE_BYTES.checked_sub(text.len())? < char::MAX_LEN_UTF8).then_some(())?;
                 Self { kind, text: text.into(), digest: Some(digest.parse().ok()?) }
             }
-            Kind::Failed => Self::failed(),
+            Kind::Failed | Kind::TooOld => Self::new(kind, ""),
             Kind::String => Self::string(rest),
+            Kind::OpenList => Self::from_open_list(rest)?,
             Kind::Number | Kind::Other => Self::from_json(rest)?,
         };
         (value.to_bytes() == bytes).then_some(value)
@@ -157,13 +184,15 @@ impl HostValue {
         let as_text = |cut| Shown {
             value: (*self.text).into(),
             cut,
-            digest: self.digest,
+            digest: self.digest.map(|it| it.to_string()),
             ..Shown::default()
         };
         match self.kind {
             Kind::Failed => Shown { failed: true, ..Shown::default() },
+            Kind::TooOld => Shown { failed: true, too_old: true, ..Shown::default() },
             _ if self.digest.is_some() => as_text(true),
             Kind::String => as_text(false),
+            Kind::OpenList => as_text(true),
             Kind::Number | Kind::Other => (Literal::canonical(&self.text))
                 .filter(|it| !it.is_reserved() && it.depth() <= MAX_DEPTH)
                 .map_or_else(|| as_text(true), |it| it.to_value().into()),
@@ -199,10 +228,11 @@ impl Shown {
 
     /// For a cell of a table, which must still make it harmless.
     pub fn label(&self) -> String {
-        match (&self.value, self.digest) {
+        match (&self.value, &self.digest) {
+            _ if self.too_old => "(agent too old)".into(),
             _ if self.failed => "(failed)".into(),
             _ if self.unnamed => "(unnamed)".into(),
-            (Value::String(text), Some(digest)) => format!("{text}… {:.8}", digest.to_string()),
+            (Value::String(text), Some(digest)) => format!("{text}… {digest:.8}"),
             (Value::String(text), _) if self.cut => format!("{text}…"),
             // Other strings are shown in quotes, so that none passes for "(failed)", or for the same
             // without its spaces.
@@ -256,6 +286,15 @@ mod tests {
         let [a, b] = ["éa", "éb"].map(|end| HostValue::string(&format!("{start}{end}")));
         assert_eq!((a.shown().value, a.shown().cut), (json!(start), true));
         assert!(a != b && a.shown().label() != b.shown().label());
+    }
+
+    #[test]
+    fn a_list_with_a_gap_is_marked_and_is_not_the_list_of_its_known_items() {
+        let open = HostValue::from_open_list("[1.0, 2").unwrap();
+        assert_eq!((open.shown().value, open.shown().cut), (json!("[1,2"), true));
+        assert!(open != value("[1,2]") && !open.is_known());
+        assert_eq!(HostValue::from_bytes(&open.to_bytes()), Some(open));
+        assert_eq!(HostValue::from_open_list("\"a"), None);
     }
 
     #[test]

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use tallyproof_registry::{AgentId, StoreId};
 use tallyproof_sketch::{
-    Ciphertext, Fingerprint, HostCounts, HostSets, QueryMask, ReceiptKey, Verdict, Verdicts,
+    Fingerprint, HostCounts, HostSets, QueryMask, ReceiptKey, Verdict, Verdicts,
 };
 
 use crate::{
@@ -88,9 +88,8 @@ impl Opened {
         let tags =
             receipts.iter().map(|&(_, (agent, _, key), text)| key.tag(&sweep.digest, agent, text));
         (tags.fold(0, |all, tag| all ^ tag) == aggregate.tag).then_some(())?;
-        let is_whole =
-            |text: Ciphertext| text.fingerprints.len() == usize::from(sweep.sweep.grouped);
-        receipts.first().is_none_or(|it| is_whole(it.2)).then_some(())?;
+        let grouped = usize::from(sweep.sweep.grouped);
+        receipts.iter().all(|it| [0, grouped].contains(&it.2.fingerprints.len())).then_some(())?;
         let mut fingerprints = Vec::new();
         let (mut hosts, mut findings, mut other_runs) = (Vec::new(), Vec::new(), Vec::new());
         for (seat, (agent, run, key), text) in
@@ -107,6 +106,8 @@ impl Opened {
             note(&mut findings, seat, verdicts);
             hosts.push((seat, agent));
             fingerprints.extend(&*key.mask(&sweep.digest, agent, &text.fingerprints));
+            // An agent that is too old has sent none, and zeros say so.
+            fingerprints.resize(grouped * hosts.len(), Fingerprint::default());
         }
         Some(Self {
             part,
@@ -308,7 +309,6 @@ impl Receipts {
         }
     }
 
-<<<<<<< HEAD
     /// Whether relays may be hiding a fifth of the fleet, going by what they have yet to bring. While
     /// some hosts are switched off, a fifth of all may be somewhat less than a fifth of those that run.
     pub fn may_lack_a_fifth(&self) -> bool {
@@ -316,8 +316,8 @@ impl Receipts {
         let bypassed: u64 = self.bypassed.iter().map(|it| it.len() as u64).sum();
         (fleet.silent() + bypassed) * 5 > fleet.total()
             || (u64::from(fleet.unheard) + bypassed) * 100 > fleet.running() * 18
-||||||| 9816bd34
-=======
+    }
+
     /// The fingerprint in this `slot` of a host's receipt, which must have come.
     pub fn fingerprint(&self, agent: AgentId, slot: usize) -> Option<Fingerprint> {
         let Place { part, seat } = self.topology.place(agent)?;
@@ -328,7 +328,6 @@ impl Receipts {
     pub fn key_of(&self, part: usize, seat: u8) -> (AgentId, ReceiptKey) {
         let (agent, key) = *self.topology.host(part, seat);
         (agent, key.of_run(self.run(agent)))
->>>>>>> draft
     }
 
     /// What has a host testify in these queries.

@@ -74,9 +74,10 @@ pub(super) struct Search {
 impl Groups {
     pub fn new(slot: usize, digest: Digest) -> Self {
         let (all, positions, searches) = Default::default();
-        let failed = HostValue::failed();
+        let known =
+            [HostValue::failed(), HostValue::too_old()].map(|it| (it.fingerprint(&digest), it));
         Self {
-            named: Named { slot, texts: Arc::new([(failed.fingerprint(&digest), failed)].into()) },
+            named: Named { slot, texts: Arc::new(known.into()) },
             digest,
             all,
             positions,
