@@ -14,13 +14,7 @@ use super::{Agent, uplink::HELLO_SPREAD};
 use crate::{
     Time,
     rate_limiter::SweepChecks,
-<<<<<<< HEAD
-    wire::{Knock, Mac, QueriersHash, knock_every},
-||||||| 9816bd34
-    wire::{Knock, Mac, knock_every},
-=======
-    wire::{Definitions, Errand, Frame, Knock, LinkKey, Mac, knock_every},
->>>>>>> draft
+    wire::{Definitions, Errand, Frame, Knock, LinkKey, Mac, QueriersHash, knock_every},
 };
 
 /// One knock in this many wants a reply, which measures the path and shows that it still works.

@@ -15,29 +15,13 @@ use tallyproof_sketch::Proof;
 pub use self::lessons::Lessons;
 use super::{
     Topology,
-<<<<<<< HEAD
     blame::{ChangedPaths, CutOffStores, Droppers, Forgers},
-    pace::Pace,
-    pings::{Pings, Shortfalls},
-||||||| 9816bd34
-    blame::{ChangedPaths, CutOffStores, Droppers, Forgers, Strangers},
-    pace::Pace,
-    pings::{Pings, Shortfalls},
-=======
-    blame::{ChangedPaths, CutOffStores, Droppers, Forgers, Strangers},
     overload::Overload,
     pace::Limits,
     pings::Pings,
->>>>>>> draft
     runs::Runs,
-<<<<<<< HEAD
-    sweep::{Absences, Hiding, OpenSweep, Presence, Strain, next_round_trip},
-||||||| 9816bd34
-    sweep::{Absences, OpenSweep, Presence, Strain, next_round_trip},
-=======
     sweep::{Absences, OpenSweep, Presence},
     trouble::Trouble,
->>>>>>> draft
 };
 use crate::{
     Time,
@@ -85,22 +69,7 @@ pub struct FleetState {
     pub unheard_stores: Vec<(StoreId, u32)>,
     /// How many hosts the latest sweep did not hear.
     pub unheard_hosts: u32,
-<<<<<<< HEAD
-    /// Whether a lone question's answer has been spoiled since the last sound sweep.
-    pub fails_alone: bool,
-    pub hiding: Option<Hiding>,
-    /// Until then, many hosts are known to be behind a queue, since they have replied after an answer that lacked them.
-    pub queued_until: Time,
-    /// Whether the latest sweep heard nobody. Primaries are then not to blame, and only scouts are probed.
-||||||| 9816bd34
-    /// Whether a lone question's answer has been spoiled since the last sound sweep.
-    pub fails_alone: bool,
-    /// Until then, many hosts are known to be behind a queue, since they have replied after an answer that lacked them.
-    pub queued_until: Time,
-    /// Whether the latest sweep heard nobody. Primaries are then not to blame, and only scouts are probed.
-=======
     /// Whether the latest sweep heard nobody. Primaries are then not to blame, and no other relay checks on them.
->>>>>>> draft
     pub was_dark: bool,
     /// Whether that sweep ended after this querier began to watch the fleet.
     pub is_current: bool,
@@ -236,6 +205,10 @@ impl FleetState {
         learned
     }
 
+    pub fn note_slow(&mut self, now: Time, part: PartId, seats: Seats, is_very_late: bool) {
+        self.parts.entry(part).or_default().note_slow(now, seats, is_very_late);
+    }
+
     pub fn note_late(&mut self, now: Time, part: PartId) {
         self.parts.entry(part).or_default().late_until = now + TUNING.sweep_lifetime;
     }
@@ -280,7 +253,6 @@ impl FleetState {
     pub fn expect(&mut self, now: Time, topology: &Topology, agent: AgentId) {
         let Some(place) = topology.place(agent) else { return };
         let learned = self.parts.entry(topology.parts[place.part as usize].id).or_default();
-
         learned.missed -= Seats::only(place.seat);
         learned.resting -= Seats::only(place.seat);
         if self.absences.away.binary_search(&agent).is_ok() {
@@ -362,14 +334,8 @@ impl FleetState {
         let sweeps = |agent| (agent, earlier.get(&agent).map_or(1, |it| it.saturating_add(1)));
         self.last_heard.bypassed = bypassed.into_iter().map(sweeps).collect();
         if self.own_sweep == Some(sweep.started_at) {
-<<<<<<< HEAD
-            self.runs.without_leave = sweep.receipts.without_leave().collect();
-||||||| 9816bd34
-            self.runs.learn(sweep.signed.sweep.began_s(), &sweep.receipts);
-=======
             self.unheard_stores = sweep.receipts.unheard_stores();
-            self.runs.learn(sweep.signed.sweep.began_s(), &sweep.receipts);
->>>>>>> draft
+            self.runs.without_leave = sweep.receipts.without_leave().collect();
             self.last_heard
                 .silent
                 .retain(|&agent, _| sweep.receipts.presence(agent) != Some(Presence::Heard));

@@ -89,18 +89,8 @@ impl Listener {
             (part, unheard | receipts.seats(part, Presence::Away))
         };
         let unheard = (0..scope.seats.len()).map(listed).filter(|it| !it.1.is_empty()).collect();
-<<<<<<< HEAD
-        let callers = 0..query.request.callers.len() as u8;
-        let answers = callers.map(|caller| query.query.answer_id(caller)).collect();
-        Self { answers, index: query.index, scope, unheard, first_ping, was_frozen: false }
-||||||| 9816bd34
-        let callers = 0..query.request.callers.len() as u8;
-        let answers = callers.map(|caller| query.query.answer_id(caller)).collect();
-        Self { answers, index: query.index, scope, unheard }
-=======
         let answers = query.callers().map(|caller| query.query.answer_id(caller)).collect();
-        Self { answers, index: query.index, scope, unheard }
->>>>>>> draft
+        Self { answers, index: query.index, scope, unheard, first_ping, was_frozen: false }
     }
 
     fn has_heard_all(&self, receipts: &Receipts) -> bool {
@@ -158,7 +148,7 @@ impl Listener {
 impl Querier {
     /// Call it several times a second. A querier that has been frozen may have lost receipts.
     pub fn note_awake(&mut self, now: Time) {
-        if self.awake_at.replace(now).is_some_and(|at| now - at >= TUNING.longest_outage) {
+        if self.awake_at.replace(now).is_some_and(|at| now - at >= TUNING.long_patience) {
             let sweeps = self.sweeps.iter_mut().chain(&mut self.closed);
             sweeps.flat_map(|it| &mut it.listeners).for_each(|it| it.was_frozen = true);
         }

@@ -11,7 +11,7 @@ use tallyproof_registry::{AgentId, StoreId};
 
 use super::{
     Querier, Topology,
-    sweep::{OpenQuery, OpenSweep, Presence},
+    sweep::{OpenQuery, OpenSweep, Presence, Receipts},
 };
 use crate::{
     Outbox, Time,
@@ -24,7 +24,7 @@ use crate::{
 };
 
 /// A host that has missed this many sweeps on every path is *down*. No answer waits for it here, and it is
-/// only called once in each sweep, until it replies or knocks.
+/// only called as each sweep begins, until it replies or knocks.
 const MISSES_WHEN_DOWN: u8 = 2;
 
 /// The most hosts that are down which one sweep calls, and the most that it sends to one store for
@@ -55,10 +55,6 @@ pub struct Paths {
     second_guesses: HashMap<AgentId, Contact>,
     /// The hosts that are down, and some that no longer are, each with the last sweep that called it.
     down: BTreeMap<AgentId, Option<Time>>,
-    /// When the last sweep began that called them.
-    called_at: Option<Time>,
-    /// Those that it has room to call once more, and whether one's return has given cause to.
-    recall: (Vec<AgentId>, bool),
     first_knock_at: Option<Time>,
     /// See [`Querier::lose_paths`].
     were_lost: bool,
@@ -116,13 +112,11 @@ pub enum PathState {
 
 impl Paths {
     pub fn new(secret: u64) -> Self {
-        let (second_guesses, down, called_at) = Default::default();
+        let (second_guesses, down) = Default::default();
         Self {
             hosts: Vec::new(),
             second_guesses,
             down,
-            called_at,
-            recall: Default::default(),
             first_knock_at: None,
             were_lost: false,
             budgets: HashMap::new(),
@@ -174,7 +168,6 @@ impl Paths {
     /// outage may have ended, so its store's other hosts are asked and waited for once more.
     pub fn take_reply(&mut self, agent: AgentId, from: SocketAddr, topology: &Topology) {
         if self.of(agent).is_some_and(|it| it.misses >= MISSES_WHEN_DOWN) {
-            self.recall.1 = true;
             let parts = topology.place(agent).map(|it| topology.parts_beside(it.part as usize));
             for part in parts.into_iter().flatten() {
                 for other in
@@ -246,58 +239,50 @@ impl Paths {
         }
     }
 
-    /// Calls the hosts that are down, if this sweep is new. One that is back from an outage does not
-    /// know that it was missed, so relays could hide it until its next knock. Its reply comes before
-    /// theirs, and it is then asked like any other host. One outage can span stores, so once any has
-    /// replied, the rest are called a second time where there is room.
-    pub fn call_those_down(&mut self, now: Time, sweep: &OpenSweep, out: &mut Outbox) {
-        if self.called_at == Some(sweep.started_at) && self.recall.1 {
-            let OpenSweep { receipts, signed, .. } = sweep;
-            for agent in std::mem::take(&mut self.recall).0 {
-                if let Some(path) = self.of(agent).filter(|it| it.misses >= MISSES_WHEN_DOWN) {
-                    receipts.topology.call(
-                        now,
-                        (agent, path.contact),
-                        (signed, &signed.bytes),
-                        out,
-                    );
-                }
-            }
-        }
-        if self.called_at >= Some(sweep.started_at) {
-            return;
-        }
-        self.called_at = Some(sweep.started_at);
-        let (OpenSweep { receipts, signed, .. }, hosts) = (sweep, &self.hosts);
+    /// Calls the hosts that are down. One that is back from an outage does not know that it was missed,
+    /// so relays could hide it until its next knock. Returns those that there is room to call once more.
+    pub fn call_those_down(
+        &mut self,
+        now: Time,
+        (sweep, receipts): (&SignedSweep, &Receipts),
+        out: &mut Outbox,
+    ) -> Vec<AgentId> {
+        let hosts = &self.hosts;
         self.down.retain(|it, _| hosts[it.index()].is_some_and(|it| it.misses >= MISSES_WHEN_DOWN));
         let is_unheard = |it: &(&AgentId, _)| receipts.presence(*it.0) == Some(Presence::Unheard);
         let mut in_turn = Vec::from_iter(self.down.iter_mut().filter(is_unheard));
         in_turn.sort_by_key(|it| *it.1);
-        let (topology, mut sent) = (&receipts.topology, HashMap::new());
+        let store_of = |agent: &AgentId| receipts.topology.registry.agents[agent.index()].store;
+        let (mut sent, mut called) = (HashMap::new(), Vec::new());
         let has_room = |(agent, _): &(&AgentId, _)| {
-            let sent = sent.entry(topology.registry.agents[agent.index()].store).or_insert(0);
-            *sent += usize::from(TUNING.copies) * signed.bytes.len();
+            let sent = sent.entry(store_of(agent)).or_insert(0);
+            *sent += usize::from(TUNING.copies) * sweep.bytes.len();
             *sent <= CALL_BYTES_PER_STORE
         };
-        let mut called = Vec::new();
         for (&agent, called_at) in in_turn.into_iter().filter(has_room).take(MAX_CALLED) {
-            if let Some(path) = hosts[agent.index()] {
-                topology.call(
-                    sweep.started_at,
-                    (agent, path.contact),
-                    (signed, &signed.bytes),
-                    out,
-                );
-            }
-            *called_at = self.called_at;
+            *called_at = Some(now);
             called.push(agent);
         }
+        self.call(now, &called, (sweep, receipts), out);
         let room = MAX_CALLED - called.len();
-        called.retain(|it| {
-            2 * sent[&topology.registry.agents[it.index()].store] <= CALL_BYTES_PER_STORE
-        });
+        called.retain(|it| 2 * sent[&store_of(it)] <= CALL_BYTES_PER_STORE);
         called.truncate(room);
-        self.recall = (called, false);
+        called
+    }
+
+    /// Calls those of these hosts that have yet to be heard, however long they have been silent.
+    pub fn call(
+        &self,
+        now: Time,
+        hosts: &[AgentId],
+        (sweep, receipts): (&SignedSweep, &Receipts),
+        out: &mut Outbox,
+    ) {
+        for &agent in hosts.iter().filter(|&&it| receipts.presence(it) != Some(Presence::Heard)) {
+            if let Some(path) = self.of(agent) {
+                receipts.topology.call(now, (agent, path.contact), (sweep, &sweep.bytes), out);
+            }
+        }
     }
 
     /// By when the hosts of a store with this many seats have had the time to knock.

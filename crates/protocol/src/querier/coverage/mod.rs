@@ -48,8 +48,6 @@ pub struct Collected {
     /// and were not heard, count as not asked. Those in its scope are unheard all the same.
     pub(super) parts_not_awaited: Vec<usize>,
     pub(super) complete: bool,
-    /// Whether it is a monitor's check that has requested no witnesses.
-    pub(super) is_quiet: bool,
     pub(super) direct_path: DirectPath,
     pub(super) waited_for: WaitedFor,
     /// Whether the querier was frozen in the sweep, or ended it early.
@@ -122,7 +120,6 @@ impl Collected {
             is_registry_incomplete: false,
             parts_not_awaited: Vec::new(),
             complete: false,
-            is_quiet: false,
             direct_path: DirectPath::default(),
             waited_for: WaitedFor::default(),
             was_interrupted: false,
@@ -225,9 +222,6 @@ impl Collected {
             suspected_forgers: std::mem::take(&mut self.suspected_forgers),
             obstacle: self.obstacle,
         };
-        if self.is_quiet {
-            return statement.conclude_unsigned(registry, &topology.members);
-        }
         (statement.witnesses, statement.not_awaited) = self.testimony(&statement);
         statement.complete &= !statement.rests_on_nobody();
         statement.conclude(registry, &topology.members, &topology.key)

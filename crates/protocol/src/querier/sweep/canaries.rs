@@ -50,8 +50,8 @@ impl Canaries {
         }
     }
 
-    /// Asks another neighbour in each store that is due. Returns the parts that lack a host, and
-    /// whose store may yet answer.
+    /// Asks another neighbour in each store that is due. Returns the parts that lack a host,
+    /// each with until when its store may yet answer.
     pub fn send(
         &mut self,
         now: Time,
@@ -59,13 +59,14 @@ impl Canaries {
         (paths, round_trip): (&Paths, impl Fn(usize) -> Duration),
         rng: &mut impl Rng,
         out: &mut Outbox,
-    ) -> Vec<usize> {
+    ) -> Vec<(usize, Time)> {
         let (topology, mut awaited) = (&*receipts.topology, Vec::new());
-        for owed in self.owed.values_mut().filter(|it| it.until.is_none_or(|until| now < until)) {
+        for owed in self.owed.values_mut() {
             let parts = || topology.parts_beside(owed.part);
             let lacking =
                 || parts().filter(|&it| !receipts.seats(it, Presence::Unheard).is_empty());
-            if owed.next_at <= now && lacking().next().is_some() {
+            let is_due = owed.next_at <= now && owed.until.is_none_or(|until| now < until);
+            if is_due && lacking().next().is_some() {
                 let heard = |part| topology.agents(part, receipts.seats(part, Presence::Heard));
                 let heard = Vec::from_iter(parts().flat_map(heard));
                 let (before, after) = heard.split_at(rng.random_range(0..=heard.len()));
@@ -81,9 +82,13 @@ impl Canaries {
                     owed.next_at = now + TUNING.longest_pause * 2 / 3;
                 }
             }
-            awaited.extend(lacking().filter(|_| owed.until.is_some()));
+            awaited.extend(lacking().filter_map(|part| Some((part, owed.until?))));
         }
         awaited
+    }
+
+    pub fn skip(&mut self, gap: Duration) {
+        self.owed.values_mut().flat_map(|it| &mut it.until).for_each(|it| *it = *it + gap);
     }
 
     pub fn take_reply(&mut self, store: StoreId) {

@@ -15,14 +15,8 @@ use tallyproof_registry::AgentId;
 use tallyproof_sketch::{DirectPath, Sketch, Witness};
 
 use super::{
-<<<<<<< HEAD
-    Flow, OpenQuery, OpenSweep, Presence, Receipts, Strain, canaries::Canaries, receipts::Opened,
-    replies::TEACHES_FOR,
-||||||| 9816bd34
-use super::{Flow, OpenQuery, OpenSweep, Presence, Receipts, Strain, receipts::Opened};
-=======
-    Flow, OpenQuery, OpenSweep, Presence, Receipts, closing::Terms, flow::Phase, receipts::Opened,
->>>>>>> draft
+    Flow, OpenQuery, OpenSweep, Presence, Receipts, canaries::Canaries, flow::Phase,
+    receipts::Opened, replies::TEACHES_FOR,
 };
 use crate::{
     Outbox, Time,
@@ -40,34 +34,12 @@ use crate::{
 /// This long after its last flow has started, a sweep asks for all that relays are not still bringing.
 const AT_THE_LATEST: Duration = Duration::from_secs(1);
 
-<<<<<<< HEAD
-/// A host is given up this long after its reply was due, which is time for about three tries.
-pub(super) const TRIES: Duration = Duration::from_millis(320);
-
-/// Stolen agents cannot make a store seem further away than this.
-const LONGEST_TRIP: Duration = Duration::from_millis(900);
-
-/// The most hosts of a sweep that are asked here only because their witnesses are overdue.
-||||||| 9816bd34
-/// A host is given up this long after its reply was due, which is time for about three tries.
-const TRIES: Duration = Duration::from_millis(320);
-
-/// Stolen agents cannot make a store seem further away than this.
-const LONGEST_TRIP: Duration = Duration::from_millis(900);
-
-/// So many hosts that have been heard are asked too, to show whether the path works.
-const CANARIES: usize = 100;
-const FEWEST_CANARIES: usize = 5;
-
-/// The most hosts of a sweep that are asked here only because their witnesses are overdue.
-=======
-/// So many hosts that have been heard are asked too, to show whether the path works.
-const CANARIES: usize = 100;
-const FEWEST_CANARIES: usize = 5;
+/// A host is given up this long after its reply was due. Relays may never have asked it, so it gets the
+/// short patience from here. That is time for about three tries.
+pub(super) const TRIES: Duration = TUNING.short_patience.saturating_add(TUNING.shortest_pause);
 
 /// The most hosts of a sweep that are asked here only because their witnesses are overdue, and
 /// the most because they are far away.
->>>>>>> draft
 const MAX_OVERDUE: usize = Sketch::MATCHES + Sketch::NON_MATCHES;
 
 pub struct Direct {
@@ -81,26 +53,29 @@ pub struct Direct {
     /// By part, its unheard hosts that have a path, once that has been looked up.
     reachable: Vec<Option<Seats>>,
     asked: BTreeMap<usize, Asked>,
-<<<<<<< HEAD
-    /// The parts with hosts that have yet to have their first tries, as of the last tick.
-    untried: Vec<usize>,
-    /// The other parts whose replies were still coming, and when that tick was.
-    replying: Vec<usize>,
-    ticked_at: Time,
-||||||| 9816bd34
-    /// The parts that an answer must still wait for, as of the last tick.
-    awaited: Vec<usize>,
-=======
-    /// The parts that an answer must still wait for, as of the last tick.
-    awaited: Vec<usize>,
-    /// Those of them whose hosts have yet to have their first tries.
-    untried: Vec<usize>,
-    /// Those that it had to until that tick, and that still lack a host.
-    given_up: Vec<usize>,
->>>>>>> draft
+    /// What answers wait for here, as of the last tick.
+    waits: Vec<Wait>,
     /// How many hosts of each part the bound has left unasked.
     left_out: Vec<(usize, usize)>,
     canaries: Canaries,
+    /// The hosts that are down and have yet to be called a second time, and when that is due. `None`
+    /// until they have been called.
+    recall: Option<(Time, Vec<AgentId>)>,
+}
+
+/// For the missing hosts of one part.
+struct Wait {
+    part: usize,
+    /// When their first tries are over, and when the rest are.
+    tried_at: Time,
+    until: Time,
+}
+
+impl Wait {
+    /// For hosts that have yet to be asked.
+    fn untried(part: usize) -> Self {
+        Self { part, tried_at: Time::NEVER, until: Time::NEVER }
+    }
 }
 
 /// One part's share.
@@ -139,44 +114,39 @@ impl Direct {
             latest_at: all_started_at + AT_THE_LATEST,
             reachable: vec![None; parts],
             asked: BTreeMap::new(),
-<<<<<<< HEAD
-            untried: Vec::new(),
-            replying: Vec::new(),
-            ticked_at: started_at,
-||||||| 9816bd34
-            awaited: Vec::new(),
-=======
-            awaited: Vec::new(),
-            untried: Vec::new(),
-            given_up: Vec::new(),
->>>>>>> draft
+            waits: Vec::new(),
             left_out: Vec::new(),
             canaries: Canaries::default(),
+            recall: None,
         }
     }
 
     /// Only first tries outlast the query's last moment. That is its own, since a later question of
     /// the same sweep may have its last moment after this one's deadline.
-    pub fn holds_up(&self, query: &OpenQuery) -> bool {
-        let replying = self.replying.iter().filter(|_| self.ticked_at < query.last_moment);
-        self.untried.iter().chain(replying).any(|&part| query.waits_for(part))
+    pub fn holds_up(&self, now: Time, query: &OpenQuery) -> bool {
+        let is_open = |it: &Wait| now < it.tried_at.max(it.until.min(query.last_moment));
+        self.waits.iter().any(|it| is_open(it) && query.waits_for(it.part))
     }
 
-    pub fn has_just_given_up(&self, query: &OpenQuery) -> bool {
-        self.given_up.iter().any(|&part| query.waits_for(part))
+    /// Goes on as if this time, in which the querier was frozen and asked nobody, had not passed.
+    pub fn skip(&mut self, gap: Duration) {
+        self.latest_at = self.latest_at + gap;
+        for asked in self.asked.values_mut() {
+            (asked.asked_at, asked.heard_at) = (asked.asked_at + gap, asked.heard_at + gap);
+        }
+        self.canaries.skip(gap);
     }
 
     /// Whether each host that it could ask has had its tries, or else too many were missing for a verified
     /// answer. Decoys can hold a host's turn back until the deadline, and absent hosts that are heard after
     /// all raise the tolerance above the bound.
-    pub fn is_complete(&self, query: &OpenQuery, receipts: &Receipts) -> bool {
+    pub fn is_complete(&self, now: Time, query: &OpenQuery, receipts: &Receipts) -> bool {
         let are_too_many = || {
             let (counts, tolerance) =
                 (receipts.counts(), receipts.topology.registry.settings.into());
             counts.unheard + self.heard(receipts) > counts.most_tolerated(tolerance)
         };
-        !self.untried.iter().any(|&part| query.waits_for(part))
-            && (self.left_out(query) == 0 || are_too_many())
+        !self.holds_up(now, query) && (self.left_out(query) == 0 || are_too_many())
     }
 
     fn heard(&self, receipts: &Receipts) -> u32 {
@@ -187,67 +157,6 @@ impl Direct {
         self.left_out.iter().filter(|it| query.waits_for(it.0)).map(|it| it.1 as u32).sum()
     }
 
-<<<<<<< HEAD
-||||||| 9816bd34
-    /// For the query's evidence.
-    pub fn account(
-        &self,
-        now: Time,
-        query: &OpenQuery,
-        receipts: &Receipts,
-        paths: &Paths,
-    ) -> DirectPath {
-        // A host that has never knocked cannot be asked, so no canary speaks for it.
-        let lacks_a_path = |(part, &scope): (usize, &Seats)| {
-            let unheard = receipts.seats(part, Presence::Unheard) & scope;
-            receipts.topology.agents(part, unheard).any(|it| !paths.knows(it))
-        };
-        DirectPath {
-            heard: self.heard(receipts),
-            left_out: self.left_out(query),
-            was_down: self.is_down(now)
-                || query.request.scope.seats.iter().enumerate().any(lacks_a_path),
-        }
-    }
-
-    fn is_down(&self, now: Time) -> bool {
-        self.canaries.as_ref().is_some_and(|it| {
-            it.due_at <= now && it.sent >= FEWEST_CANARIES && it.unanswered.len() * 2 > it.sent
-        })
-    }
-
-    /// Until hosts have said how far away they are, the `flow`'s round trip stands in.
-=======
-    /// For the query's evidence.
-    pub fn account(
-        &self,
-        now: Time,
-        query: &OpenQuery,
-        receipts: &Receipts,
-        paths: &Paths,
-    ) -> DirectPath {
-        // A host that has never knocked cannot be asked, so no canary speaks for it.
-        let lacks_a_path = |(part, &scope): (usize, &Seats)| {
-            let unheard = receipts.seats(part, Presence::Unheard) & scope;
-            receipts.topology.agents(part, unheard).any(|it| !paths.knows(it))
-        };
-        DirectPath {
-            heard: self.heard(receipts),
-            left_out: self.left_out(query),
-            was_down: self.is_down(now)
-                || query.request.scope.seats.iter().enumerate().any(lacks_a_path),
-        }
-    }
-
-    fn is_down(&self, now: Time) -> bool {
-        self.canaries.as_ref().is_some_and(|it| {
-            it.due_at <= now && it.sent >= FEWEST_CANARIES && it.unanswered.len() * 2 > it.sent
-        })
-    }
-
-    /// Until hosts have said how far away they are, the `flow`'s round trip stands in. That also bounds
-    /// what they say, which they may have measured in a queue.
->>>>>>> draft
     fn part(
         &mut self,
         (part, flow): (usize, &Flow),
@@ -259,19 +168,7 @@ impl Direct {
             receipts: Chore::default(),
             witnesses: Chore::default(),
             method: topology.method(part),
-<<<<<<< HEAD
             round_trip: round_trip((part, flow), topology, paths),
-||||||| 9816bd34
-            round_trip: paths
-                .round_trip(topology.agents(part, topology.parts[part].seats))
-                .unwrap_or(flow.round_trip)
-                .min(LONGEST_TRIP),
-=======
-            round_trip: paths
-                .round_trip(topology.agents(part, topology.parts[part].seats))
-                .unwrap_or(flow.outlook.trip)
-                .min(flow.outlook.trip + TUNING.queueing),
->>>>>>> draft
             asked_at: Time::default(),
             heard_at: Time::default(),
             has_had_its_tries: false,
@@ -295,31 +192,33 @@ pub(super) fn link(
 }
 
 impl Asked {
+    /// Asks for these hosts' receipts too.
+    fn add(
+        &mut self,
+        now: Time,
+        (part, seats): (usize, Seats),
+        topology: &Topology,
+        paths: &Paths,
+    ) {
+        link(&mut self.links, (part, seats), topology, paths);
+        // A job makes its plan once.
+        self.receipts = Chore { seats: self.receipts.seats | seats, ..Chore::default() };
+        self.asked_at = now;
+    }
+
     /// Whether its hosts are enough to be worth the time that collectors take.
     fn has_many(&self) -> bool {
         self.receipts.seats.len() > 2 * TUNING.few_hosts
     }
 
-<<<<<<< HEAD
-    /// Each reply shows that more may come.
-    fn is_replying(&self, now: Time) -> bool {
-        now < self.heard_at + self.round_trip + TRIES
-||||||| 9816bd34
-    /// Each reply shows that more may come, but only the first tries outlast `last_moment`.
-    fn waits_until(&self, last_moment: Time) -> Time {
-        (self.heard_at + self.round_trip + TRIES).min(last_moment).max(self.tried_at())
-=======
-    /// When the first tries at its hosts are over, and when all are. Relays may never have asked
-    /// them, so they get the short patience from here. Each reply shows that more may come, but only the first
-    /// tries outlast the last moment.
-    fn waits_until(&self, terms: Terms) -> (Time, Time) {
-        let tries = (terms.patience + TUNING.shortest_pause)
-            .clamp(TUNING.longest_pause, TUNING.short_patience + TUNING.shortest_pause);
-        // Many hosts may have to do without their collectors.
-        let tries = tries * if self.has_many() { 2 } else { 1 };
-        let tried_at = self.asked_at + self.round_trip + tries;
-        (tried_at, (self.heard_at + tries).min(terms.last_moment).max(tried_at))
->>>>>>> draft
+    fn tried_at(&self) -> Time {
+        self.asked_at + self.round_trip + TRIES
+    }
+
+    /// Each reply shows that more may come, and many hosts may have to do without their collectors.
+    fn waits_until(&self) -> Time {
+        let again = if self.has_many() { TRIES } else { Duration::ZERO };
+        (self.heard_at + self.round_trip + TRIES).max(self.tried_at() + again)
     }
 }
 
@@ -353,48 +252,29 @@ impl OpenSweep {
         if self.is_answered() {
             return;
         }
+        self.call_those_down(now, paths, out);
         self.choose_hosts(now, paths, rng, out);
         self.choose_witnesses(now, paths);
         let (receipts, topology) = (&*self.receipts, &*self.receipts.topology);
-        let Direct { canaries, asked, replying, .. } = &mut self.direct;
+        let Direct { canaries, asked, waits, .. } = &mut self.direct;
         let round_trip = |part| round_trip((part, &self.flows[part]), topology, paths);
         canaries.want(asked.keys().copied(), receipts, paths);
-        replying.extend(canaries.send(
-            now,
-            (&self.signed, receipts),
-            (paths, round_trip),
-            rng,
-            out,
-        ));
-        for (&part, asked) in &mut self.direct.asked {
+        let owed = canaries.send(now, (&self.signed, receipts), (paths, round_trip), rng, out);
+        waits.extend(owed.into_iter().map(|(part, until)| Wait {
+            part,
+            tried_at: Time::default(),
+            until,
+        }));
+        for (&part, asked) in asked {
             let id = topology.parts[part].id;
             let method = match asked.method {
                 Method::OverLan if !asked.has_many() => Method::Folded,
                 method => method,
             };
             let expected = asked.receipts.seats - receipts.seats(part, Presence::Heard);
-<<<<<<< HEAD
-            asked.has_had_its_tries = asked.tried_at() <= now;
-            if !expected.is_empty() && !asked.has_had_its_tries {
-                self.direct.untried.push(part);
-            } else if !expected.is_empty() && asked.is_replying(now) {
-                self.direct.replying.push(part);
-||||||| 9816bd34
-            if !expected.is_empty() && now < asked.waits_until(self.last_moment) {
-                self.direct.awaited.push(part);
-            }
-            asked.has_had_its_tries = asked.tried_at() <= now;
-=======
-            let had_them = std::mem::replace(&mut asked.has_had_its_tries, false);
-            let (tried_at, until) = asked.waits_until(self.terms);
-            asked.has_had_its_tries = until <= now;
-            if !expected.is_empty() && !asked.has_had_its_tries {
-                self.direct.awaited.push(part);
-                self.direct.untried.extend((now < tried_at).then_some(part));
-            } else if !expected.is_empty() && !had_them {
-                self.direct.given_up.push(part);
->>>>>>> draft
-            }
+            let (tried_at, until) = (asked.tried_at(), asked.waits_until());
+            asked.has_had_its_tries = tried_at <= now;
+            waits.extend((!expected.is_empty()).then_some(Wait { part, tried_at, until }));
             let budget = paths.budgets.entry(id.store).or_default();
             let cx = &mut context(now, &self.signed, &mut asked.links, budget);
             let task = |round, work| Task {
@@ -429,29 +309,23 @@ impl OpenSweep {
         }
     }
 
+    /// No answer waits for these, and one call in 60 is lost at 20% loss. So each gets two.
+    fn call_those_down(&mut self, now: Time, paths: &mut Paths, out: &mut Outbox) {
+        let sweep = (&self.signed, &*self.receipts);
+        let first = || (now + TUNING.shortest_pause, paths.call_those_down(now, sweep, out));
+        let (due_at, hosts) = self.direct.recall.get_or_insert_with(first);
+        if *due_at <= now {
+            paths.call(now, &std::mem::take(hosts), sweep, out);
+        }
+    }
+
     /// Hosts are asked once their relays have gone quiet, while that costs little of the bound. The rest
-<<<<<<< HEAD
     /// are asked when the relays are given up, at the latest time unless many are still coming, or when
     /// their tries only just fit before a query's deadline.
     fn choose_hosts(&mut self, now: Time, paths: &Paths, rng: &mut impl Rng, out: &mut Outbox) {
-||||||| 9816bd34
-    /// are asked when the relays are given up, or at the latest time.
-    fn choose_hosts(&mut self, now: Time, paths: &Paths, rng: &mut impl Rng) {
-=======
-    /// are asked when the relays are given up, or at the latest time.
-    fn choose_hosts(&mut self, now: Time, paths: &Paths, rng: &mut impl Rng) {
         let is_lagging = self.is_lagging();
->>>>>>> draft
         let (direct, receipts) = (&mut self.direct, &*self.receipts);
         let topology = &*receipts.topology;
-<<<<<<< HEAD
-        let is_final = direct.latest_at <= now || self.awaited.is_empty();
-        let open = self.queries.iter().filter(|it| !it.is_answered);
-        let deadline = open.map(|it| it.request.deadline).min().unwrap_or(Time::NEVER);
-        let only_just_fits = |trip: Duration| deadline <= now + trip + TRIES + TUNING.longest_pause;
-||||||| 9816bd34
-        let is_final = direct.latest_at <= now || self.awaited.is_empty();
-=======
         let is_final = direct.latest_at <= now
             || self.awaited.iter().all(|&it| {
                 !receipts.bypassed[it].is_empty()
@@ -459,28 +333,28 @@ impl OpenSweep {
             });
         // While many parts lack hosts, their relays are most likely still bringing them.
         let has_room = !self.survey.lacks_many_receipts();
->>>>>>> draft
+        let open = self.queries.iter().filter(|it| !it.is_answered);
+        let deadline = open.map(|it| it.request.deadline).min().unwrap_or(Time::NEVER);
+        let only_just_fits = |trip: Duration| deadline <= now + trip + TRIES + TUNING.longest_pause;
         let (mut due, mut in_use) = (Vec::new(), 0);
+        direct.waits.clear();
+        direct.left_out.clear();
         for (part, flow) in self.flows.iter().enumerate() {
             let unheard = receipts.seats(part, Presence::Unheard);
             let asked = direct.asked.get(&part).map(|it| it.receipts.seats).unwrap_or_default();
             in_use += (asked & (unheard | receipts.bypassed[part])).len();
-<<<<<<< HEAD
-            let is_pressed = only_just_fits(LONGEST_TRIP)
-                && !(unheard - asked).is_empty()
-                && flow.should_have_replied(now)
+            if (unheard - asked).is_empty() {
+                continue;
+            }
+            let is_pressed = only_just_fits(TUNING.longest_trip)
+                && flow.due_at() <= now
                 && only_just_fits(round_trip((part, flow), topology, paths));
             // While its relays are still bringing many, asking for those again would only fill a narrow link.
             let is_streaming =
-                unheard.len() > TUNING.few_hosts && !flow.is_quiet(now, unheard.len());
+                unheard.len() > TUNING.few_hosts && now < flow.news_at + flow.outlook.trip;
             let is_needed = is_final && !is_streaming
                 || is_pressed
                 || self.awaited.binary_search(&part).is_err();
-            if !(unheard - asked).is_empty() && (is_needed || flow.is_quiet(now, unheard.len())) {
-||||||| 9816bd34
-            let is_needed = is_final || self.awaited.binary_search(&part).is_err();
-            if !(unheard - asked).is_empty() && (is_needed || flow.is_quiet(now, unheard.len())) {
-=======
             // Many hosts cost more to ask for again, so they wait for the other relays.
             let is_quiet = match flow.expected.len() > TUNING.few_hosts {
                 _ if flow.expected.is_empty() => flow.is_overdue(now),
@@ -495,14 +369,15 @@ impl OpenSweep {
                 // Where hosts are often slow, most come by themselves.
                 false => has_room && matches!(flow.phase, Phase::Stragglers { .. }),
             };
-            let is_needed = is_final || self.awaited.binary_search(&part).is_err();
-            if !(unheard - asked).is_empty() && (is_needed || is_quiet) {
->>>>>>> draft
+            if is_needed || is_quiet {
                 let has_path = |&seat: &u8| paths.contact(topology.host(part, seat).0).is_some();
                 let reachable = direct.reachable[part]
                     .get_or_insert_with(|| unheard.iter().filter(has_path).collect());
                 let seats = (*reachable & unheard) - asked;
                 due.extend((!seats.is_empty()).then_some((part, seats, is_needed)));
+            } else {
+                // However impatient a caller is, no host is given up on its relays' word.
+                direct.waits.push(Wait::untried(part));
             }
         }
         let mut room = direct.bound.saturating_sub(in_use);
@@ -523,14 +398,6 @@ impl OpenSweep {
             due.sort_by_key(|&(part, seats, _)| (seats & receipts.cut_off[part]).is_empty());
             room = if is_final && !is_strained { room } else { 0 };
         }
-<<<<<<< HEAD
-        (direct.untried, direct.replying, direct.left_out) = Default::default();
-        direct.ticked_at = now;
-||||||| 9816bd34
-        (direct.awaited, direct.left_out) = (Vec::new(), Vec::new());
-=======
-        (direct.awaited, direct.untried, direct.given_up, direct.left_out) = Default::default();
->>>>>>> draft
         for (part, seats, is_needed) in due {
             let is_early = !is_needed && !is_strained && seats.len() <= direct.early;
             let taken: Seats =
@@ -539,23 +406,11 @@ impl OpenSweep {
             direct.early -= if is_early { taken.len() } else { 0 };
             if taken != seats {
                 direct.left_out.push((part, (seats - taken).len()));
-<<<<<<< HEAD
-                direct.untried.extend((!is_final).then_some(part));
-||||||| 9816bd34
-                direct.awaited.extend((!is_final).then_some(part));
-=======
-                if !is_final {
-                    direct.awaited.push(part);
-                    direct.untried.push(part);
-                }
->>>>>>> draft
+                direct.waits.extend((!is_final).then_some(Wait::untried(part)));
             }
             if !taken.is_empty() {
                 let asked = direct.part((part, &self.flows[part]), topology, paths);
-                link(&mut asked.links, (part, taken), topology, paths);
-                // A job makes its plan once.
-                asked.receipts = Chore { seats: asked.receipts.seats | taken, ..Chore::default() };
-                asked.asked_at = now;
+                asked.add(now, (part, taken), topology, paths);
                 let guesses = topology
                     .agents(part, taken)
                     .filter_map(|it| Some((it, paths.second_guess(it)?)));
@@ -595,73 +450,6 @@ impl OpenSweep {
         }
     }
 
-<<<<<<< HEAD
-||||||| 9816bd34
-    fn send_canaries(
-        &self,
-        now: Time,
-        paths: &Paths,
-        rng: &mut impl Rng,
-        out: &mut Outbox,
-    ) -> Canaries {
-        let (topology, mut hosts) = (&self.receipts.topology, Vec::new());
-        for _ in 0..2 * CANARIES {
-            let agent = topology.hosts[rng.random_range(0..topology.hosts.len())].0;
-            let is_due = hosts.len() < CANARIES
-                && self.receipts.presence(agent) == Some(Presence::Heard)
-                && !hosts.contains(&agent);
-            let path = paths.contact(agent).filter(|_| is_due);
-            if let Some((contact, key)) =
-                path.and_then(|it| Some((it, topology.direct_key(agent)?)))
-            {
-                let (sweep, stamp, request) =
-                    (self.signed.id(), Stamp::default(), Request::Receipt);
-                let ask = ToAgent::Ask { relay: DIRECT, sweep, stamp, copies: 2, request };
-                out.write(contact.address, 2, |to| {
-                    key.write(to, Kind::ToAgent, agent.0, &ask, &[])
-                });
-                hosts.push(agent);
-            }
-        }
-        let due_at =
-            now + paths.round_trip(hosts.iter().copied()).unwrap_or(self.median_trip) + TRIES / 2;
-        Canaries { sent: hosts.len(), unanswered: hosts.into_iter().collect(), due_at }
-    }
-
-=======
-    fn send_canaries(
-        &self,
-        now: Time,
-        paths: &Paths,
-        rng: &mut impl Rng,
-        out: &mut Outbox,
-    ) -> Canaries {
-        let (topology, mut hosts) = (&self.receipts.topology, Vec::new());
-        for _ in 0..2 * CANARIES {
-            let agent = topology.hosts[rng.random_range(0..topology.hosts.len())].0;
-            let is_due = hosts.len() < CANARIES
-                && self.receipts.presence(agent) == Some(Presence::Heard)
-                && !hosts.contains(&agent);
-            let path = paths.contact(agent).filter(|_| is_due);
-            if let Some((contact, key)) =
-                path.and_then(|it| Some((it, topology.direct_key(agent)?)))
-            {
-                let (sweep, stamp, request) =
-                    (self.signed.id(), Stamp::default(), Request::Receipt);
-                let ask = ToAgent::Ask { relay: DIRECT, sweep, stamp, copies: 2, request };
-                out.write(contact.address, 2, |to| {
-                    key.write(to, Kind::ToAgent, agent.0, &ask, &[])
-                });
-                hosts.push(agent);
-            }
-        }
-        let due_at = now
-            + paths.round_trip(hosts.iter().copied()).unwrap_or(self.median_trip)
-            + TUNING.longest_pause;
-        Canaries { sent: hosts.len(), unanswered: hosts.into_iter().collect(), due_at }
-    }
-
->>>>>>> draft
     /// Takes a reply that this agent is known to have sent.
     pub fn take_direct(
         &mut self,
@@ -679,10 +467,23 @@ impl OpenSweep {
             paths.note(now, agent, true);
             topology.parts_beside(part as usize).for_each(|it| self.direct.reachable[it] = None);
         }
-        if let FromAgent::Text { .. } = reply {
-            return self.take_direct_text(now, (part as usize, seat), reply, paths);
+        let part = part as usize;
+        match *reply {
+            FromAgent::Text { .. } => {
+                return self.take_direct_text(now, (part, seat), reply, paths);
+            }
+            // It was only called. Its later replies would come in fewer copies, so this one must count.
+            FromAgent::Receipt { .. }
+                if self.receipts.presence(agent) == Some(Presence::Unheard) =>
+            {
+                let asked = self.direct.part((part, &self.flows[part]), &topology, paths);
+                if !asked.receipts.seats.contains(seat) {
+                    asked.add(now, (part, Seats::only(seat)), &topology, paths);
+                }
+            }
+            _ => {}
         }
-        let (part, asked) = (part as usize, self.direct.asked.get_mut(&(part as usize))?);
+        let asked = self.direct.asked.get_mut(&part)?;
         let is_witness = matches!(reply, FromAgent::Witness { .. });
         let chore = if is_witness { &mut asked.witnesses } else { &mut asked.receipts };
         chore.seats.contains(seat).then_some(())?;
@@ -729,17 +530,11 @@ impl OpenSweep {
         (!(aggregate.seats() - heard).is_empty()).then_some(())?;
         let Some(mut new) = Opened::new(&self.receipts, &self.signed, (part, heard), aggregate)
         else {
-<<<<<<< HEAD
             asked.method = Method::Singly;
             if !(aggregate.seats() - heard - asked.garbled).is_empty() {
                 asked.garbled |= aggregate.seats();
-                asked.heard_at = now + TUNING.slow_host;
-||||||| 9816bd34
-            asked.method = Method::Singly;
-=======
-            if std::mem::replace(&mut asked.method, Method::Singly) != Method::Singly {
-                (asked.asked_at, asked.receipts.order_at) = (now, now + TUNING.shortest_pause);
->>>>>>> draft
+                asked.heard_at = now + TUNING.wary_patience;
+                asked.receipts.order_at = asked.receipts.order_at.min(now + TUNING.shortest_pause);
             }
             return None;
         };
@@ -750,7 +545,7 @@ impl OpenSweep {
             topology.agents(part, new.seats).for_each(|it| fleet.expect(now, topology, it));
             if asked.tried_at() < now {
                 let flow = &mut self.flows[part];
-                flow.allow_for_slow_witnesses(now, new.seats);
+                flow.overdue |= new.seats;
                 fleet.note_slow(now, topology.parts[part].id, new.seats, flow.is_very_late(now));
             }
         }
@@ -812,10 +607,11 @@ impl OpenSweep {
     }
 }
 
-/// Until hosts have said how far away they are, the `flow`'s round trip stands in.
+/// Until hosts have said how far away they are, the `flow`'s round trip stands in. It does not bound what
+/// they say, since this path may be the longer one.
 fn round_trip((part, flow): (usize, &Flow), topology: &Topology, paths: &Paths) -> Duration {
     let measured = paths.round_trip(topology.agents(part, topology.parts[part].seats));
-    measured.unwrap_or(flow.round_trip).min(LONGEST_TRIP)
+    measured.unwrap_or(flow.outlook.trip).min(TUNING.longest_trip)
 }
 
 /// The querier reads the hosts' replies itself, so its jobs sign no reports.

@@ -43,8 +43,6 @@ pub struct OpenQuery {
     pub(super) low_ranks: LowRanks,
     /// How many receipts say `match`.
     pub matched: u32,
-    /// While it is a quiet check, how many more new matches would end that.
-    pub(super) quiet_for: Option<u32>,
     /// If its receipts have fingerprints, until it is answered.
     pub(super) groups: Option<Groups>,
     witnesses: FxHashMap<AgentId, Slot>,
@@ -93,12 +91,6 @@ impl OpenQuery {
             impostors: Vec::new(),
             doubts_fleet: true,
             last_moment: request.last_moment(),
-            quiet_for: request
-                .prompt
-                .check
-                .as_ref()
-                .map(|it| it.witnessed_from)
-                .filter(|&it| it > 0),
             groups: (request.prompt.options.needs_fingerprints())
                 .then(|| Groups::new(grouped_before, query.digest())),
             request,
@@ -140,9 +132,6 @@ impl OpenQuery {
     }
 
     pub fn take_receipts(&mut self, new: &Opened) {
-        if self.is_quiet() {
-            return self.take_quietly(new);
-        }
         let matched = new.matched(self.index);
         self.matched += matched.len() as u32;
         for (sketch, seats) in

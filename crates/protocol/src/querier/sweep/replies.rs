@@ -65,42 +65,6 @@ impl OpenSweep {
     ) {
         replies.retain(|reply| matches!(reply.content, Content::Receipts { .. }));
         self.take(at, top, replies);
-<<<<<<< HEAD
-        for (part, arrivals) in std::mem::take(&mut self.arrivals) {
-            let is_in_reach = at - self.started_at < TEACHES_FOR;
-            let teaches = is_in_reach && self.flows[part].has_stragglers();
-            for (arrival, new) in
-                open(arrivals, (part, &mut self.flows[part]), &self.receipts, &self.signed)
-            {
-                let hosts = self.receipts.topology.hosts.len();
-                if self.late_replies.take_missed(new.seats.len(), hosts) {
-                    // What has been sent since is in the same queue.
-                    fleet.queued_until = fleet.queued_until.max(at + (at - self.started_at));
-                }
-                if is_in_reach {
-                    let topology = &self.receipts.topology;
-                    topology.agents(part, new.seats).for_each(|it| fleet.expect(at, topology, it));
-                }
-                match teaches {
-                    true => self.hear(&arrival, &new, fleet),
-                    false => Arc::make_mut(&mut self.receipts).insert(&new),
-                }
-||||||| 9816bd34
-        for (part, arrivals) in std::mem::take(&mut self.arrivals) {
-            let teaches = at - self.started_at < TEACHES_FOR && self.flows[part].has_stragglers();
-            for (arrival, new) in
-                open(arrivals, (part, &mut self.flows[part]), &self.receipts, &self.signed)
-            {
-                let hosts = self.receipts.topology.hosts.len();
-                if self.late_replies.take_missed(new.seats.len(), hosts) {
-                    // What has been sent since is in the same queue.
-                    fleet.queued_until = fleet.queued_until.max(at + (at - self.started_at));
-                }
-                match teaches {
-                    true => self.hear(&arrival, &new, fleet),
-                    false => Arc::make_mut(&mut self.receipts).insert(&new),
-                }
-=======
         let of = (&*self.receipts, &self.signed);
         for (arrival, new) in self.arrivals.open(at, &mut self.flows, of, &Cores::default()) {
             self.note_lag(at, &new, fleet);
@@ -108,44 +72,18 @@ impl OpenSweep {
                 self.hear(&arrival, &new, fleet);
             } else {
                 Arc::make_mut(&mut self.receipts).insert(&new);
->>>>>>> draft
             }
         }
     }
 
     /// Checks all that has come since the last call, and tells the flows and the queries.
     pub fn check_replies(&mut self, now: Time, fleet: &mut FleetState, cores: &Cores) {
-<<<<<<< HEAD
-        self.skip_freeze(now);
-        let mut arrivals = std::mem::take(&mut self.arrivals).into_iter().peekable();
-        let parts = self
-            .flows
-            .iter_mut()
-            .enumerate()
-            .filter_map(|(part, flow)| Some((flow, arrivals.next_if(|it| it.0 == part)?)));
-        let opened = cores.map(parts, |(flow, (part, arrivals))| {
-            open(arrivals, (part, flow), &self.receipts, &self.signed)
-        });
-        let mut opened = Vec::from_iter(opened.into_iter().flatten());
-||||||| 9816bd34
-        let mut arrivals = std::mem::take(&mut self.arrivals).into_iter().peekable();
-        let parts = self
-            .flows
-            .iter_mut()
-            .enumerate()
-            .filter_map(|(part, flow)| Some((flow, arrivals.next_if(|it| it.0 == part)?)));
-        let opened = cores.map(parts, |(flow, (part, arrivals))| {
-            open(arrivals, (part, flow), &self.receipts, &self.signed)
-        });
-        let mut opened = Vec::from_iter(opened.into_iter().flatten());
-=======
         if self.tick > TICK && now - self.started_at < TUNING.sweep_lifetime {
             let last_tick = Time::from(self.tick_at - self.tick.into());
             self.arrivals.hand_over(last_tick, &self.flows, (&self.receipts, &self.signed), cores);
         }
         let mut opened =
             self.arrivals.open(now, &mut self.flows, (&self.receipts, &self.signed), cores);
->>>>>>> draft
         for (_, new) in &mut opened {
             self.queries.iter_mut().for_each(|query| query.vet(new));
         }
@@ -155,9 +93,7 @@ impl OpenSweep {
         }
 
         for query in self.queries.iter_mut().filter(|it| !it.is_answered) {
-            if !query.is_quiet() {
-                query.low_ranks.advance(query.sketch.key, &self.receipts.topology, cores);
-            }
+            query.low_ranks.advance(query.sketch.key, &self.receipts.topology, cores);
             opened.iter().for_each(|(_, new)| query.take_receipts(new));
         }
 
@@ -206,123 +142,14 @@ impl OpenSweep {
         let receipts = Arc::make_mut(&mut self.receipts);
         receipts.insert(new);
         receipts.bypassed[part] -= seats;
-<<<<<<< HEAD
-        flow.credit(arrival.at, &arrival.route, seats);
-        let is_very_late = flow.is_very_late(arrival.at);
-        let is_working =
-            flow.expected.len() > TUNING.few_hosts && !(seats & flow.expected).is_empty();
-        let median = flow.hear(arrival.at, seats);
-        let overdue = seats & flow.overdue;
-        self.late_replies.take_receipts(arrival.at, flow, seats.len());
-        self.heard += seats.len();
-        self.awaited.push(part);
-        self.lacking.push(part);
-        let id = self.receipts.topology.parts[part].id;
-        fleet.hear(arrival.at, id, seats, median, arrival.readings);
-        fleet.note_slow(arrival.at, id, overdue, is_very_late);
-        if is_working {
-            self.excuse_neighbours(arrival.at, part);
-        }
-    }
-
-    /// A store's parts share its link and its relays' budgets. So while the hosts of one are coming
-    /// in, another that has yet to bring most of its own is probably just behind them in the queue.
-    fn excuse_neighbours(&mut self, now: Time, part: usize) {
-        for other in self.receipts.topology.parts_beside(part) {
-            if other != part && self.flows[other].lacks_most() {
-                self.flows[other].excuse_until(now);
-                self.awaited.push(other);
-                self.lacking.push(other);
-            }
-        }
-    }
-}
-
-/// The new receipts among one part's arrivals. A host's first receipt stands.
-///
-/// An aggregate with a wrong tag is treated as lost. No relay is blamed, since an agent can spoil an
-/// aggregate as well as a relay can.
-fn open(
-    arrivals: Vec<Arrival>,
-    (part, flow): (usize, &mut Flow),
-    receipts: &Receipts,
-    sweep: &SignedSweep,
-) -> Vec<(Arrival, Opened)> {
-    let mut heard = receipts.seats(part, Presence::Heard);
-    let mut brought = heard - receipts.bypassed[part];
-    let open_one = |arrival: Arrival| {
-        let (seats, route) = (arrival.aggregate.seats, &arrival.route);
-        (!(seats - brought).is_empty() && (seats.len() == 1 || flow.may_fold(route)))
-            .then_some(())?;
-        let aggregate = Aggregate::try_from(arrival.aggregate.clone()).ok()?;
-        let Some(new) = Opened::new(receipts, sweep, (part, heard), &aggregate) else {
-            flow.spoil(route);
-            flow.ask_again(arrival.at, seats);
-            return None;
-||||||| 9816bd34
-        flow.credit(arrival.at, &arrival.route, seats);
-        let is_very_late = flow.is_very_late(arrival.at);
-        let is_working =
-            flow.expected.len() > TUNING.few_hosts && !(seats & flow.expected).is_empty();
-        let median = flow.hear(arrival.at, seats);
-        let overdue = seats & flow.overdue;
-        self.late_replies.take_receipts(arrival.at, flow, seats.len());
-        self.heard += seats.len();
-        self.awaited.push(part);
-        self.lacking.push(part);
-        let id = self.receipts.topology.parts[part].id;
-        fleet.hear(arrival.at, id, seats, median, arrival.readings);
-        fleet.note_slow(arrival.at, id, overdue, is_very_late);
-        if is_working {
-            self.excuse_neighbours(arrival.at, part);
-        }
-    }
-
-    /// A store's parts share its link and its relays' budgets. So while the hosts of one are coming
-    /// in, another that has yet to bring most of its own is probably just behind them in the queue.
-    fn excuse_neighbours(&mut self, now: Time, part: usize) {
-        for other in self.receipts.topology.parts_beside(part) {
-            if other != part && self.flows[other].lacks_most() {
-                self.flows[other].excuse_until(now);
-                self.awaited.push(other);
-                self.lacking.push(other);
-            }
-        }
-    }
-}
-
-/// The new receipts among one part's arrivals. A host's first receipt stands.
-///
-/// An aggregate with a wrong tag is treated as lost. No relay is blamed, since an agent can spoil an
-/// aggregate as well as a relay can.
-fn open(
-    arrivals: Vec<Arrival>,
-    (part, flow): (usize, &mut Flow),
-    receipts: &Receipts,
-    sweep: &SignedSweep,
-) -> Vec<(Arrival, Opened)> {
-    let mut heard = receipts.seats(part, Presence::Heard);
-    let mut brought = heard - receipts.bypassed[part];
-    let open_one = |arrival: Arrival| {
-        let (seats, route) = (arrival.aggregate.seats, &arrival.route);
-        (!(seats - brought).is_empty() && (seats.len() == 1 || flow.may_fold(route)))
-            .then_some(())?;
-        let aggregate = Aggregate::try_from(arrival.aggregate.clone()).ok()?;
-        let Some(new) = Opened::new(receipts, sweep, (part, heard), &aggregate) else {
-            flow.spoil(route);
-            return None;
-=======
         // A top relay can write any route on a reply, so no relay gets credit for hosts that it was not asked for.
         let contested = match flow.carriers.is_primary(&arrival.route) {
             true if !flow.is_contested(at) => Seats::default(),
             false if flow.phase == Phase::Primary => Seats::default(),
             _ => seats,
->>>>>>> draft
         };
         flow.carriers.credit(&arrival.route, contested.len());
-        let is_very_late = !flow.lacks_bulk()
-            && seats.len() <= TUNING.few_hosts
-            && at + TUNING.longest_pause > flow.bulk_at + TUNING.long_patience;
+        let is_very_late = seats.len() <= TUNING.few_hosts && flow.is_very_late(at);
         let is_working = flow.lacks_bulk() && !(seats & flow.expected).is_empty();
         let had_most = flow.sample.is_some();
         // The wary patience already covers hosts that are only a little slow.
@@ -352,5 +179,12 @@ fn open(
         if is_working {
             self.receipts.topology.parts_beside(part).for_each(|other| self.wait_anew(at, other));
         }
+    }
+}
+
+impl Flow {
+    /// Whether a straggler that comes now would have no time for a second trip.
+    pub(super) fn is_very_late(&self, now: Time) -> bool {
+        !self.lacks_bulk() && now + TUNING.longest_pause > self.bulk_at + TUNING.long_patience
     }
 }
