@@ -32,14 +32,10 @@ pub struct Tuning {
     pub long_patience: Duration,
     /// No news makes a store be waited for beyond this share of a question's time.
     pub last_moment: f64,
-<<<<<<< HEAD
-    /// A question with less time than this is in a hurry, by its caller's wish or a querier's trouble.
-    pub usual_time: Duration,
-||||||| 9816bd34
-=======
     /// The time that a flow needs from its start to sit out every wait.
     pub flow_time: Duration,
->>>>>>> draft
+    /// A question with less time than this is in a hurry, by its caller's wish or a querier's trouble.
+    pub usual_time: Duration,
 
     /// A relay's budget for a store, in bytes a second, until it has learned better.
     pub initial_budget: f64,
@@ -82,12 +78,8 @@ pub const TUNING: Tuning = Tuning {
     wary_patience: Duration::from_millis(700),
     long_patience: Duration::from_millis(1400),
     last_moment: 0.7,
-<<<<<<< HEAD
-    usual_time: Duration::from_millis(3400),
-||||||| 9816bd34
-=======
     flow_time: Duration::from_millis(1900),
->>>>>>> draft
+    usual_time: Duration::from_millis(3400),
 
     initial_budget: 400e3,
     queueing: Duration::from_millis(100),

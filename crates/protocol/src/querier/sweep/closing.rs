@@ -35,76 +35,80 @@ pub struct Terms {
 impl OpenSweep {
     /// Until when to wait for those hosts of a part that are `missing`, and why.
     pub(super) fn wait(&self, flow: &Flow, missing: Seats, terms: Terms) -> (Time, WaitedFor) {
-        let (outlook, long) = (&flow.outlook, TUNING.long_patience);
-        let (expected, resting) = (flow.expected & missing, flow.resting & missing);
-        let mut longest = (Time::default(), WaitedFor::Replies);
-        let mut allow =
-            |until, reason| longest = std::cmp::max_by_key(longest, (until, reason), |it| it.0);
-        let late_by = |it| flow.late_at(it).min(terms.last_moment);
-        // The first silence is always sat out in full.
-        let silent_for = |it| (flow.news_at + it).min(terms.last_moment.max(flow.due_at() + it));
-
-        if !(flow.absent & missing).is_empty() {
-            let asked_once = flow.return_at.min(terms.last_moment.max(flow.due_at()));
-            allow(asked_once + TUNING.longest_pause, WaitedFor::MissingHosts);
+        let (outlook, expected) = (&flow.outlook, flow.expected & missing);
+        let mut longest = self.usual_wait(flow, missing, terms);
+        let mut allow = |until, reason| longest = longer(longest, (until, reason));
+        if !(expected & outlook.very_slow).is_empty() {
+            allow(terms.last_moment, WaitedFor::SlowHosts);
+        } else if !(expected & outlook.slow).is_empty() {
+            allow(flow.late_at(TUNING.long_patience).min(terms.last_moment), WaitedFor::SlowHosts);
         }
-        // Neighbours seldom crash together, and the more of the tolerance they use, the more they matter.
-        let weight = |hosts: Seats| (hosts.len() as f64 / self.tolerated.max(1) as f64).min(1.0);
-        let are_few_silent = self.survey.silent <= (self.flows.len() / 10).max(2);
-        let sought =
-            if outlook.is_fragile && are_few_silent { terms.last_moment } else { Time::default() };
-        if !resting.is_empty() {
-            let share = (long + outlook.trip).mul_f64(weight(resting)).saturating_sub(outlook.trip);
-            allow(silent_for(share).min(flow.bulk_at + share), WaitedFor::MissingHosts);
-            // With nobody heard there is no count, so nothing is lost by waiting.
-            if self.heard == 0 {
-                allow(sought, WaitedFor::SilentStores);
-            }
-        }
-        if expected.is_empty() {
+        if self.survey.silent > (self.flows.len() / 10).max(2) {
             return longest;
         }
-        allow(self.tried_at(flow, terms.last_moment), WaitedFor::MissingHosts);
+        // So few parts are silent that each may only have had a run of losses.
+        let sought = if outlook.is_fragile { terms.last_moment } else { Time::default() };
+        if !expected.is_empty() && flow.lacks_most() {
+            let until = sought.max(flow.due_at() + TRIPS * outlook.trip);
+            allow(until.min(terms.deadline), WaitedFor::SilentStores);
+        }
+        // With nobody heard there is no count, so nothing is lost by waiting.
+        if self.heard == 0 && !(flow.resting & missing).is_empty() {
+            allow(sought, WaitedFor::SilentStores);
+        }
+        longest
+    }
+
+    /// The same, with no allowance for hosts or routes that are known to be poor.
+    pub(super) fn usual_wait(
+        &self,
+        flow: &Flow,
+        missing: Seats,
+        terms: Terms,
+    ) -> (Time, WaitedFor) {
+        let (outlook, long) = (&flow.outlook, TUNING.long_patience);
+        let (expected, resting) = (flow.expected & missing, flow.resting & missing);
+        let mut until = Time::default();
+        let mut allow = |time| until = until.max(time);
+        // The first silence is always sat out in full.
+        let silent_for = |it| (flow.news_at + it).min(terms.last_moment.max(flow.due_at() + it));
+        // Neighbours seldom crash together, and the more of the tolerance they use, the more they matter.
+        let weight = |hosts: Seats| (hosts.len() as f64 / self.tolerated.max(1) as f64).min(1.0);
+
+        if !(flow.absent & missing).is_empty() {
+            allow(flow.return_at.min(terms.last_moment.max(flow.due_at())) + TUNING.longest_pause);
+        }
+        if !(flow.unnamed() & missing).is_empty() {
+            allow(flow.unnamed_until.min(terms.last_moment));
+        }
+        if !resting.is_empty() {
+            let share = (long + outlook.trip).mul_f64(weight(resting)).saturating_sub(outlook.trip);
+            allow(silent_for(share).min(flow.bulk_at + share));
+        }
+        if expected.is_empty() {
+            return (until, WaitedFor::MissingHosts);
+        }
+        allow(self.tried_at(flow, terms.last_moment));
         let together = (expected.len() - 1) as f64 / (2 * TUNING.few_hosts) as f64;
-        allow(
-            silent_for(long.mul_f64((together + weight(expected)).min(1.0))),
-            WaitedFor::MissingHosts,
-        );
+        allow(silent_for(long.mul_f64((together + weight(expected)).min(1.0))));
         // A part that was late may be behind a queue, which its repeats meet too.
-        allow(
-            silent_for(
-                (flow.news_at - flow.due_at())
-                    .min(flow.sample.unwrap_or_default())
-                    .mul_f64(0.5)
-                    .min(long),
-            ),
-            WaitedFor::MissingHosts,
-        );
+        let queue = (flow.news_at - flow.due_at()).min(flow.sample.unwrap_or_default());
+        allow(silent_for((queue / 2).min(long)));
         // Where hosts are often slow, so are links, and a slow host's first try may meet an outage.
         let retry = match terms.patience == TUNING.wary_patience {
             true => TUNING.longest_pause * 3 / 2 - outlook.slack,
             false => Duration::ZERO,
         };
-        allow(late_by(terms.patience + retry), WaitedFor::MissingHosts);
-        if !(expected & outlook.slow).is_empty() {
-            let is_very_slow = !(expected & outlook.very_slow).is_empty();
-            allow(
-                if is_very_slow { terms.last_moment } else { late_by(long) },
-                WaitedFor::SlowHosts,
-            );
+        allow(flow.late_at(terms.patience + retry).min(terms.last_moment));
+        if !flow.lacks_most() {
+            return (until, WaitedFor::MissingHosts);
         }
-        if flow.lacks_most() {
-            // If nobody at all is heard, it may be the querier's own link that is out.
-            let own_link = if self.heard == 0 { TUNING.wary_patience } else { Duration::ZERO };
-            allow(silent_for(long + own_link), WaitedFor::SilentStores);
-            if are_few_silent {
-                allow(
-                    sought.max(flow.due_at() + TRIPS * outlook.trip).min(terms.deadline),
-                    WaitedFor::SilentStores,
-                );
-            }
-        }
-        longest
+        // If nobody at all is heard, it may be the querier's own link that is out.
+        let own_link = if self.heard == 0 { TUNING.wary_patience } else { Duration::ZERO };
+        longer(
+            (until, WaitedFor::MissingHosts),
+            (silent_for(long + own_link), WaitedFor::SilentStores),
+        )
     }
 
     /// When every relay has had the time for two tries. No host is given up on the word of one relay, even
@@ -153,11 +157,14 @@ impl OpenSweep {
         let flow = &self.flows[part];
         let missing =
             (flow.expected & query.request.scope.seats[part]) - self.receipts.bypassed[part];
-        let patience = query.request.prompt.options.patience.unwrap_or(TUNING.long_patience);
-        match (missing & flow.outlook.very_slow).is_empty() {
-            true => self.wait(flow, missing, query.terms(patience)).0,
-            false => query.request.deadline,
+        if !(missing & flow.outlook.very_slow).is_empty() {
+            return query.request.deadline;
         }
+        let own = query.request.prompt.options.patience;
+        let until = self.wait(flow, missing, query.terms(own.unwrap_or(TUNING.long_patience))).0;
+        // So many neighbours seldom crash together. A count that is suspect anyway need not find out.
+        let may_be_slow = own.is_none() && missing.len() > TUNING.few_hosts && !flow.is_silent();
+        if may_be_slow && self.has_heard_enough() { until.max(query.last_moment) } else { until }
     }
 
     pub(super) fn wait_for_receipts(&self, now: Time, query: &OpenQuery) -> Option<WaitedFor> {
@@ -170,10 +177,23 @@ impl OpenSweep {
         let part = |agent| self.receipts.topology.place(agent).map(|it| it.part as usize);
         let is_given_up =
             |it: usize| self.witnesses_given_up_at(&self.flows[it], query.last_moment) <= now;
-        let is_excused = |it: usize| !query.waits_for(it) && self.usually_done_at <= now;
-        !query.has_enough_matches(|it| part(it).is_none_or(is_given_up))
+        let can_spare_others = self.usually_done_at <= now && query.has_a_witness();
+        let is_excused = |it: usize| !query.waits_for(it) && can_spare_others;
+        self.needs_a_witness(now, query)
+            || !query.has_enough_matches(|it| part(it).is_none_or(is_given_up))
             || !query
                 .has_enough_others(|it| part(it).is_none_or(|it| is_given_up(it) || is_excused(it)))
+    }
+
+    /// No answer is verified without any witness, so one that could be waits for the first.
+    fn needs_a_witness(&self, now: Time, query: &OpenQuery) -> bool {
+        let is_wanted = !query.request.callers.is_empty() && now < query.last_moment;
+        is_wanted && self.heard > 0 && !query.has_a_witness() && self.has_heard_enough()
+    }
+
+    /// Whether no more hosts are unheard than a verified answer may lack.
+    fn has_heard_enough(&self) -> bool {
+        !self.receipts.counts().exceeds(self.receipts.topology.registry.settings.into())
     }
 
     /// An answer that cannot be verified loses nothing by waiting. It does while late replies keep coming,
@@ -203,6 +223,7 @@ impl OpenSweep {
             .or_else(|| query.groups.as_ref()?.holds_up(now).then_some(WaitedFor::Values))
             .or_else(|| is_hoping().then_some(WaitedFor::SmallCount))
             .or_else(|| self.wait_while_spoiled(now, query))
+            .or_else(|| self.wait_before_blaming(now, query))
     }
 
     /// Like [`Self::ended_wait`], if this tick has already `given` so many answers.
@@ -223,18 +244,31 @@ impl OpenSweep {
                 let before = Time::from(now - self.tick.into());
                 let ran_out = self.waits_for(before, query);
                 let direct = self.direct.has_just_given_up(query).then_some(WaitedFor::DirectPath);
-                Some(ran_out.or(direct).unwrap_or_default())
+                Some(ran_out.or(direct).or(self.wait_just_given_up(now, query)).unwrap_or_default())
             }
         }
+    }
+
+    /// The last witnesses are requested only once missing hosts are given up, and so come after them.
+    fn wait_just_given_up(&self, now: Time, query: &OpenQuery) -> Option<WaitedFor> {
+        let parts = self.short.iter().filter(|&&it| query.waits_for(it));
+        let (ended_at, reason) = parts.map(|&it| self.wait_in(it, query)).max_by_key(|it| it.0)?;
+        (ended_at - self.usually_done_at > now - ended_at).then_some(reason)
     }
 
     /// Whether a query that must be answered now has had its time. No late witness makes it
     /// incomplete after the last moment, or relays could arrange that.
     pub fn is_complete(&self, now: Time, query: &OpenQuery) -> bool {
         let has_waited = self.wait_for_receipts(now, query).is_none()
-            && (now >= query.last_moment || !self.waits_for_witnesses(now, query));
+            && (now >= query.last_moment || !self.waits_for_witnesses(now, query))
+            && self.wait_before_blaming(now, query).is_none();
         has_waited && self.direct.is_complete(query, &self.receipts)
     }
+}
+
+/// Of two waits that end together, the second gives the reason.
+fn longer(first: (Time, WaitedFor), second: (Time, WaitedFor)) -> (Time, WaitedFor) {
+    std::cmp::max_by_key(first, second, |it| it.0)
 }
 
 impl OpenQuery {

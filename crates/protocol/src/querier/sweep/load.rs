@@ -29,7 +29,7 @@ impl OpenSweep {
         let busy = self.who_is_busy(now, fleet);
         let was = std::mem::replace(&mut self.busy, busy);
         if was == Busy::Fleet && busy < was {
-            fleet.limits.busy_for = now - (self.started_at + self.spread);
+            fleet.limits.busy_for = self.awake_for(now).saturating_sub(self.spread);
         }
         if busy == Busy::Nobody
             && busy < was
@@ -143,10 +143,6 @@ impl OpenSweep {
         let query = &self.queries[index];
         let is_excused =
             (is_merely_late && self.is_crowded(fleet)) || self.started_too_late(now, query);
-        let has_checks = self.queries.iter().any(|it| it.request.prompt.check.is_some());
-        if has_checks && self.is_answered() && !self.is_cut_short {
-            fleet.limits.follow_checks(now, self.started_at, self.lag.of_replies(self.tolerated));
-        }
         if self.is_answered() && !self.is_spoiled {
             let is_calm = !fleet.overload.was_lately(Stage::Overloaded, now);
             fleet.limits.follow_witnesses(now, self.size(), self.lag.of_witnesses(), is_calm);

@@ -4,28 +4,18 @@
 //! that are due, and repeats the orders of the flows that lack something. A query is ready once no flow
 //! in its scope is worth waiting for, and it has its witnesses.
 
-<<<<<<< HEAD
 mod canaries;
-||||||| 9816bd34
-=======
 mod carriers;
 mod closing;
->>>>>>> draft
 mod direct;
 mod flow;
-<<<<<<< HEAD
-mod hiding;
-||||||| 9816bd34
-=======
 mod lag;
 mod load;
 mod low_ranks;
 mod opening;
->>>>>>> draft
 mod orders;
 mod own_time;
 mod query;
-mod quiet;
 mod receipts;
 mod replies;
 mod reports;
@@ -48,46 +38,29 @@ use tallyproof_sketch::{HostCounts, Serial};
 use self::{
     closing::Terms,
     direct::Direct,
-<<<<<<< HEAD
-    flow::Flow,
-    orders::{Orders, ROUTES_TO_RELAY},
-    own_time::Freezes,
-    replies::Arrival,
-||||||| 9816bd34
-    flow::Flow,
-    orders::{Orders, ROUTES_TO_RELAY},
-    replies::Arrival,
-=======
     flow::{Flow, Outlook},
     lag::Lag,
     opening::Arrivals,
->>>>>>> draft
+    own_time::Freezes,
     reports::Reports,
     routes::Orders,
     survey::{ROUTES_TO_RELAY, Survey},
     texts::Texts,
 };
 pub use self::{
-<<<<<<< HEAD
-    flow::next_round_trip,
-    hiding::Hiding,
-||||||| 9816bd34
-    flow::next_round_trip,
-=======
     load::Busy,
->>>>>>> draft
     query::OpenQuery,
     receipts::{Absences, Presence, Presences, Receipts},
     testimony::CHECKED_HOSTS,
     texts::Named,
 };
 use super::{
-    Cores, Topology,
+    Topology,
     fleet_state::FleetState,
     late::Listener,
     overload::Stage,
     pace::{MODEST_WIDTH, Size},
-    queue::{Request, weight},
+    queue::Request,
 };
 use crate::{
     Outbox, Time,
@@ -117,7 +90,7 @@ pub struct OpenSweep {
     pub first_ping: u64,
     pub receipts: Arc<Receipts>,
     /// The hosts whose run has been looked at for [`crate::Querier::take_strays`].
-    pub runs_noted: std::collections::BTreeSet<AgentId>,
+    pub runs_noted: BTreeSet<AgentId>,
     pub queries: Vec<OpenQuery>,
     /// The senders and MACs of the datagrams that have been taken, so that their copies are dropped
     /// cheaply. A copy is not authenticated, so it counts only for the relay that sent the first.
@@ -146,8 +119,6 @@ pub struct OpenSweep {
     /// How many hosts may be unheard in a verified answer, and how many have been heard.
     tolerated: usize,
     heard: usize,
-    /// When many more last had been, and how many that made.
-    last_surge: (Time, usize),
     /// When the median part should have brought its receipts and witnesses. A query waits no longer
     /// than that for a store outside its scope.
     usually_done_at: Time,
@@ -195,18 +166,8 @@ impl OpenSweep {
             moved: fleet.moved_stores(&topology.registry, serial.number),
             ..Sweep::new(serial, version, nonce, contents, &key.question_secret())
         };
-<<<<<<< HEAD
-        let signed =
-            sweep.sign_with(fleet.has_met_strangers.then(|| Extent::of(&topology.registry)), key);
-        let reports = Reports::new(&topology.registry, signed.extent().is_some());
-        let last_moment = requests.iter().map(Request::last_moment).max().unwrap_or(now);
-        let open = |(index, request)| OpenQuery::new(request, index, &signed, &topology, rng);
-||||||| 9816bd34
-        let signed = sweep.sign(key);
-        let last_moment = requests.iter().map(Request::last_moment).max().unwrap_or(now);
-        let open = |(index, request)| OpenQuery::new(request, index, &signed, &topology, rng);
-=======
-        Self::of(now, (sweep.sign(key), requests), topology, fleet, rng)
+        let extent = fleet.has_met_strangers.then(|| Extent::of(&topology.registry));
+        Self::of(now, (sweep.sign_with(extent, key), requests), topology, fleet, rng)
     }
 
     pub fn of(
@@ -228,7 +189,6 @@ impl OpenSweep {
             last_moment: requests.iter().map(Request::last_moment).max().unwrap_or(now),
             deadline: requests.iter().map(|it| it.deadline).max().unwrap_or(now),
         };
-        let weight = weight(requests.iter().map(Request::is_quiet));
         let first_deadline = requests.iter().map(|it| it.deadline).min().unwrap_or(now);
         let mut grouped = 0;
         let open = |(index, request): (usize, Request)| {
@@ -236,11 +196,10 @@ impl OpenSweep {
             grouped += query.groups.iter().len();
             query
         };
->>>>>>> draft
         let queries = requests.into_iter().enumerate().map(open).collect();
         let receipts = Receipts::new(Arc::clone(&topology), &fleet.absences)
             .with_runs(Arc::clone(&fleet.runs.with_leave));
-        let spread = fleet.limits.spread(topology.hosts.len(), weight);
+        let spread = fleet.limits.spread(topology.hosts.len(), signed.sweep.queries());
         // A sweep that starts late makes that up, so that its last flow has the time that it needs.
         let spread =
             spread.min((first_deadline - now).saturating_sub(TUNING.flow_time).max(spread / 2));
@@ -250,41 +209,23 @@ impl OpenSweep {
         let work = flows.len() * (8 + signed.sweep.queries()) / 9;
         let tick = TICK * (1 + work / PARTS_PER_TICK).min(3 + flows.len() / PARTS_PER_TICK) as u32;
         Self {
+            reports: Reports::new(&topology.registry, signed.extent().is_some()),
             signed,
             started_at: now,
             unix_ms,
-<<<<<<< HEAD
             first_ping: fleet.pings.latest(),
-            direct: Direct::new(now, spread, &receipts),
-||||||| 9816bd34
-            direct: Direct::new(now, spread, &receipts),
-=======
             direct: Direct::new(
                 now + spread,
                 counts.most_tolerated(settings.into()) as usize,
                 flows.len(),
             ),
             texts: Texts::default(),
->>>>>>> draft
             listeners: Vec::new(),
             receipts: Arc::new(receipts),
-            runs_noted: <_>::default(),
+            runs_noted: BTreeSet::new(),
             queries,
             seen: HashSet::new(),
-<<<<<<< HEAD
-            spare_copies: SpareCopies::default(),
-            is_choked: false,
-            arrivals: BTreeMap::new(),
-            reports,
-||||||| 9816bd34
-            spare_copies: SpareCopies::default(),
-            is_choked: false,
-            arrivals: BTreeMap::new(),
-            reports: Reports::new(&topology.registry),
-=======
             arrivals: Arrivals::default(),
-            reports: Reports::new(&topology.registry),
->>>>>>> draft
             awaited: (0..flows.len()).collect(),
             lacking: (0..flows.len()).collect(),
             short: (0..flows.len()).collect(),
@@ -295,17 +236,8 @@ impl OpenSweep {
             median_trip,
             tolerated,
             heard: 0,
-<<<<<<< HEAD
-            last_surge: (now, 0),
-            usually_done_at: now + spread + median_trip * 5 / 2,
-            last_moment,
-||||||| 9816bd34
-            usually_done_at: now + spread + median_trip * 5 / 2,
-            last_moment,
-=======
             usually_done_at: now + spread + median_trip * 9 / 4,
             terms,
->>>>>>> draft
             orders: Orders::default(),
             uncopied_since: None,
             tick,
@@ -328,7 +260,6 @@ impl OpenSweep {
         now: Time,
         fleet: &FleetState,
         rng: &mut impl CryptoRng,
-        cores: &Cores,
         out: &mut Outbox,
     ) {
         let topology = Arc::clone(&self.receipts.topology);
@@ -337,6 +268,7 @@ impl OpenSweep {
         if std::mem::replace(&mut self.survey, survey).is_stalled && !survey.is_stalled {
             (0..self.flows.len()).for_each(|part| self.wait_anew(now, part));
         }
+        self.learn_of_slow_hosts(now, fleet);
         let mut short = std::mem::take(&mut self.short);
         short.sort_unstable();
         short.dedup();
@@ -356,43 +288,11 @@ impl OpenSweep {
         });
         self.short = short;
 
-<<<<<<< HEAD
-        self.learn_of_slow_hosts(now, fleet);
-        let is_awaited = |&part: &usize| {
-            now < self.flows[part].waits_until(self.last_moment)
-                && topology.routes(part).iter().any(|route| fleet.is_open(route))
-        };
-        self.awaited.sort_unstable();
-        self.awaited.dedup();
-        self.awaited.retain(is_awaited);
-||||||| 9816bd34
-        let is_awaited = |&part: &usize| {
-            now < self.flows[part].waits_until(self.last_moment)
-                && topology.routes(part).iter().any(|route| fleet.is_open(route))
-        };
-        self.awaited.sort_unstable();
-        self.awaited.dedup();
-        self.awaited.retain(is_awaited);
-=======
->>>>>>> draft
         if self.queries.iter().any(|it| it.doubts_fleet) {
-<<<<<<< HEAD
             let doubts_fleet = self.receipts.may_lack_a_fifth();
-||||||| 9816bd34
-            let fleet = self.receipts.counts();
-            let doubts_fleet = fleet.silent() * 5 > fleet.total();
-=======
-            let fleet = self.receipts.counts();
-            // What the path with no relay has brought does not clear the relays.
-            let bypassed = u64::from(fleet.heard).saturating_sub(self.heard as u64);
-            let doubts_fleet = (fleet.silent() + bypassed) * 5 > fleet.total();
->>>>>>> draft
             self.queries.iter_mut().for_each(|it| it.doubts_fleet = doubts_fleet);
         }
-        let roused =
-            self.queries.iter_mut().filter(|it| !it.is_answered && it.quiet_for == Some(0));
-        cores.map(roused, |query| query.end_quiet(&self.receipts));
-        if self.requests_at <= now || self.weight() <= MODEST_WIDTH {
+        if self.requests_at <= now || self.queries.len() <= MODEST_WIDTH {
             self.requests_at = now + WIDE_REQUESTS_EVERY;
             self.request_witnesses(now);
         }
@@ -410,9 +310,20 @@ impl OpenSweep {
         self.counts.take();
     }
 
-    /// Call it before the replies are checked, which a freeze makes look late.
-    pub fn note_freeze(&mut self, now: Time) {
-        self.is_cut_short |= now - self.tick_at > TUNING.wary_patience;
+    /// An earlier sweep may show that missing hosts are slow, and not dead, only after this one has begun.
+    fn learn_of_slow_hosts(&mut self, now: Time, fleet: &FleetState) {
+        if self.is_lagging() {
+            return;
+        }
+        for &part in &self.short {
+            let flow = &mut self.flows[part];
+            if !flow.lacks_most() && !flow.expected.is_empty() {
+                let learned = fleet.learned(self.receipts.topology.parts[part].id);
+                let very_slow = learned.very_slow.at(now) & flow.expected;
+                flow.outlook.slow |= very_slow;
+                flow.outlook.very_slow |= very_slow;
+            }
+        }
     }
 
     /// If this part has yet to bring most of its hosts, its silence so far says nothing.
@@ -451,47 +362,28 @@ impl OpenSweep {
         }
     }
 
-    /// An earlier sweep may show that missing hosts are slow, and not dead, only after this one has begun.
-    fn learn_of_slow_hosts(&mut self, now: Time, fleet: &FleetState) {
-        for &part in self.short.iter().filter(|_| self.strain == Strain::None) {
-            let flow = &mut self.flows[part];
-            if !flow.lacks_most() {
-                let learned = fleet.learned(self.receipts.topology.parts[part].id);
-                let new = (learned.very_slow.at(now) & flow.expected) - flow.very_slow;
-                flow.very_slow |= new;
-                self.awaited.extend((!new.is_empty()).then_some(part));
-            }
-        }
-    }
-
     /// Very slow hosts testify whatever their verdicts, so that shows relays nothing. Many of one
     /// part do so only once the rest have shown that its link is not what is slow.
     fn ask_ahead(&mut self, now: Time) {
+        let is_lagging = self.is_lagging();
         for &part in &self.awaited {
             if self.asked_ahead >= MAX_ASKED_AHEAD {
                 return;
             }
             let flow = &mut self.flows[part];
-<<<<<<< HEAD
-            let has_room = self.strain == Strain::None && !flow.lacks_most();
-            let most = if has_room { MAX_ASKED_AHEAD - self.asked_ahead } else { 0 };
-            for seat in flow.ask_ahead(most.max(TUNING.few_hosts)).iter() {
-||||||| 9816bd34
-            for seat in flow.ask_ahead().iter() {
-=======
             let late = flow.outlook.very_slow & flow.expected;
+            let has_room = !is_lagging && !flow.lacks_most();
+            let most = if has_room { MAX_ASKED_AHEAD - self.asked_ahead } else { 0 };
             if flow.orders.tries < 2
                 || !flow.testimony.asked_ahead.is_empty()
-                || late.len() > TUNING.few_hosts
+                || late.len() > most.max(TUNING.few_hosts)
             {
                 continue;
             }
             flow.testimony.asked_ahead = late;
             for seat in late.iter() {
->>>>>>> draft
                 let agent = self.receipts.topology.host(part, seat).0;
-                for query in self.queries.iter_mut().filter(|it| !it.is_answered && !it.is_quiet())
-                {
+                for query in self.queries.iter_mut().filter(|it| !it.is_answered) {
                     query.request_extra(now, agent);
                     flow.testimony.request(now, seat, query.index);
                 }
@@ -534,75 +426,13 @@ impl OpenSweep {
         unanswered.map(|it| it.request.deadline).fold(self.tick_at, Time::min)
     }
 
-<<<<<<< HEAD
-    fn has_enough(&self, now: Time, index: usize) -> bool {
-        let (query, topology) = (&self.queries[index], &self.receipts.topology);
-        let part = |agent| topology.place(agent).map(|it| it.part as usize);
-        let is_given_up = |part: usize| {
-            self.flows[part].witnesses_due_at(topology.routes(part).len(), query.last_moment) <= now
-        };
-        let can_spare_others = self.usually_done_at <= now && query.has_a_witness();
-        let is_excused = |part: usize| !query.waits_for(part) && can_spare_others;
-        // Other answers wait for a trial, so it waits for no stragglers.
-        let has_passed = query.is_trial()
-            && !self.flows.iter().any(|it| it.lacks_most() || it.awaits_return(now))
-            && self.usually_done_at <= now
-            && !self.weigh_with(query.unsigned_matches()).1;
-        if has_passed {
-            return true;
-        }
-        !lacks_receipts(now, query, &self.awaited, &self.flows)
-            && query.has_enough_matches(|it| part(it).is_none_or(is_given_up))
-            && query.has_enough_others(|it| {
-                part(it).is_none_or(|part| is_given_up(part) || is_excused(part))
-            })
-            && !self.is_too_soon_to_blame(now, query)
-            && !self.needs_a_witness(now, query)
-    }
-
-    /// No answer is verified without any witness, so one that could be waits for the first.
-    fn needs_a_witness(&self, now: Time, query: &OpenQuery) -> bool {
-        let is_wanted = !query.request.callers.is_empty() && now < query.last_moment;
-        is_wanted && self.heard > 0 && !query.has_a_witness() && self.has_heard_enough()
-    }
-
-    /// Whether no more hosts are unheard than a verified answer may lack.
-    fn has_heard_enough(&self) -> bool {
-        !self.receipts.counts().exceeds(self.receipts.topology.registry.settings.into())
-    }
-
-||||||| 9816bd34
-    fn has_enough(&self, now: Time, index: usize) -> bool {
-        let (query, topology) = (&self.queries[index], &self.receipts.topology);
-        let part = |agent| topology.place(agent).map(|it| it.part as usize);
-        let is_given_up = |part: usize| {
-            self.flows[part].witnesses_due_at(topology.routes(part).len(), query.last_moment) <= now
-        };
-        let is_excused = |part: usize| !query.waits_for(part) && self.usually_done_at <= now;
-        // Other answers wait for a trial, so it waits for no stragglers.
-        let has_passed = query.is_trial()
-            && !self.flows.iter().any(|it| it.lacks_most() || it.awaits_return(now))
-            && self.usually_done_at <= now
-            && !self.weigh_with(query.unsigned_matches()).1;
-        if has_passed {
-            return true;
-        }
-        !lacks_receipts(now, query, &self.awaited, &self.flows)
-            && query.has_enough_matches(|it| part(it).is_none_or(is_given_up))
-            && query.has_enough_others(|it| {
-                part(it).is_none_or(|part| is_given_up(part) || is_excused(part))
-            })
-    }
-
-=======
->>>>>>> draft
     /// The parts whose receipts are still worth waiting for.
     pub fn awaited(&self) -> &[usize] {
         &self.awaited
     }
 
     pub fn size(&self) -> Size {
-        let (hosts, queries) = (self.receipts.topology.hosts.len(), self.weight());
+        let (hosts, queries) = (self.receipts.topology.hosts.len(), self.queries.len());
         Size { started_at: self.started_at, hosts, queries }
     }
 
@@ -635,65 +465,7 @@ impl OpenSweep {
     /// The parts that should have been running, and brought nothing.
     pub fn lost_parts(&self) -> impl Iterator<Item = PartId> {
         let flows = self.receipts.topology.parts.iter().zip(&self.flows);
-<<<<<<< HEAD
-        flows.filter(|(_, it)| it.is_sought && it.is_silent() && it.lacks_most()).map(|it| it.0.id)
-    }
-
-    /// Whether a query that must be answered now has had its time. No late witness makes it
-    /// incomplete after the last moment, or relays could arrange that.
-    pub fn is_complete(&self, now: Time, index: usize) -> bool {
-        let query = &self.queries[index];
-        self.has_enough(now, index)
-            || (!lacks_receipts(now, query, &self.awaited, &self.flows)
-                && now >= query.last_moment
-                && !self.is_too_soon_to_blame(now, query))
-    }
-
-    /// How much longer than usual the flows took: the most that five in six of them kept within.
-    pub fn queue(&self) -> Option<Duration> {
-        let mut samples = Vec::from_iter(self.flows.iter().filter_map(Flow::delay));
-        samples.sort_unstable();
-        samples.get((samples.len() * 5).saturating_sub(1) / 6).copied()
-    }
-
-    /// The share of the hosts that were expected, and came very late or not at all.
-    pub fn late_share(&self) -> f64 {
-        let topology = &self.receipts.topology;
-        let of_store = |(_, parts): (_, Range<usize>)| {
-            let late: usize = self.flows[parts].iter().map(|it| it.late + it.expected.len()).sum();
-            (late as f64 / topology.hosts.len().max(1) as f64).min(STORE_WEIGHT)
-        };
-        topology.stores().map(of_store).sum()
-||||||| 9816bd34
-        flows.filter(|(_, it)| it.is_sought && it.is_silent() && it.lacks_most()).map(|it| it.0.id)
-    }
-
-    /// Whether a query that must be answered now has had its time. No late witness makes it
-    /// incomplete after the last moment, or relays could arrange that.
-    pub fn is_complete(&self, now: Time, index: usize) -> bool {
-        let query = &self.queries[index];
-        self.has_enough(now, index)
-            || (!lacks_receipts(now, query, &self.awaited, &self.flows) && now >= query.last_moment)
-    }
-
-    /// How much longer than usual the flows took: the most that five in six of them kept within.
-    pub fn queue(&self) -> Option<Duration> {
-        let mut samples = Vec::from_iter(self.flows.iter().filter_map(Flow::delay));
-        samples.sort_unstable();
-        samples.get((samples.len() * 5).saturating_sub(1) / 6).copied()
-    }
-
-    /// The share of the hosts that were expected, and came very late or not at all.
-    pub fn late_share(&self) -> f64 {
-        let topology = &self.receipts.topology;
-        let of_store = |(_, parts): (_, Range<usize>)| {
-            let late: usize = self.flows[parts].iter().map(|it| it.late + it.expected.len()).sum();
-            (late as f64 / topology.hosts.len().max(1) as f64).min(STORE_WEIGHT)
-        };
-        topology.stores().map(of_store).sum()
-=======
         flows.filter(|(_, it)| it.is_silent() && it.lacks_most()).map(|it| it.0.id)
->>>>>>> draft
     }
 
     /// Each part that has brought witnesses and was asked for them over every route, with the first

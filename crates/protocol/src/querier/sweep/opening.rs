@@ -43,8 +43,8 @@ struct OpenedPart {
     /// What [`known`] gave when it was opened.
     known: [Seats; 2],
     news: Vec<(Arrival, Opened)>,
-    /// A route for each wrong tag.
-    spoiled: Vec<Route>,
+    /// The route and the seats of each aggregate with a wrong tag.
+    spoiled: Vec<(Route, Seats)>,
 }
 
 impl Arrivals {
@@ -107,7 +107,10 @@ impl Arrivals {
         let cores = if is_little { &Cores::default() } else { cores };
         ended.extend(cores.map(waiting, |it| open(it, receipts, sweep)));
         for OpenedPart { part, spoiled, .. } in &ended {
-            spoiled.iter().for_each(|route| flows[*part].carriers.spoil(route));
+            for (route, seats) in spoiled {
+                flows[*part].carriers.spoil(route);
+                flows[*part].ask_again(now, *seats);
+            }
         }
         ended.into_iter().flat_map(|it| it.news).collect()
     }
@@ -142,7 +145,7 @@ fn open(
         let aggregate = Aggregate::try_from(arrival.aggregate.clone()).ok()?;
         let Some(new) = Opened::new(receipts, sweep, (part, heard), &aggregate) else {
             carriers.spoil(route);
-            spoiled.push(arrival.route);
+            spoiled.push((arrival.route, seats));
             return None;
         };
         (heard, brought) = (heard | seats, brought | seats);

@@ -71,11 +71,13 @@ impl OpenSweep {
             return Some(flow.outlook.asked_at);
         }
         // A part that has brought nothing may not have had its order.
-        let missing = flow.expected | if flow.heard == 0 { flow.absent } else { flow.resting };
+        let absent = if flow.heard == 0 { flow.absent } else { flow.resting | flow.unnamed() };
+        let missing = flow.expected | absent;
         let (until, _) =
             self.wait(flow, missing, Terms { patience: TUNING.long_patience, ..self.terms });
         let is_asked_once = flow.expected.is_empty()
             && flow.heard > 0
+            && flow.unnamed().is_empty()
             && until <= flow.return_at + TUNING.longest_pause;
         ((now < until && !is_asked_once) || (flow.lacks_bulk() && self.is_held_up(now)))
             .then_some(())?;
@@ -139,7 +141,7 @@ impl OpenSweep {
             _ if round == 0 && !flow.expected.is_empty() => flow.absent,
             true if flow.heard == 0 => some(flow.absent),
             _ => some(flow.resting),
-        };
+        } | flow.unnamed();
         if round == 0 {
             flow.orders.begin(now)
         } else {
@@ -155,13 +157,6 @@ impl OpenSweep {
             flow.carriers.primary = relays.get(primary).and_then(|it| it[0].last().copied());
         }
         for (at, routes) in relays.iter().enumerate() {
-<<<<<<< HEAD
-            let probes =
-                if is_audit || is_open { flow.absent } else { flow.probes | flow.unnamed() };
-||||||| 9816bd34
-            let probes = if is_audit || is_open { flow.absent } else { flow.probes };
-=======
->>>>>>> draft
             let (mut expected, mut absent, mut turn) = (flow.expected, probes, Turn::ALONE);
             let (routes, copies) = if round > 0 {
                 if sole_bringer.as_ref() != routes[0].last() {

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use tallyproof_sketch::HostCounts;
+use tallyproof_sketch::{HostCounts, WaitedFor};
 
-use super::{OpenQuery, OpenSweep};
+use super::{OpenQuery, OpenSweep, closing::Terms};
 use crate::{Time, tuning::TUNING, wire::Seats};
 
 /// A shorter gap between two ticks may be one tick's work.
@@ -19,8 +19,11 @@ pub struct Freezes {
 impl OpenSweep {
     /// A frozen querier repeats no order and reads no reply, so the sweep's clocks stop with it. One
     /// that is late tick after tick has too much to do, which the pace must learn.
-    pub(super) fn skip_freeze(&mut self, now: Time) {
+    ///
+    /// Call it before the replies are checked, which a freeze makes look late.
+    pub fn note_freeze(&mut self, now: Time) {
         let gap = now - self.tick_at;
+        self.is_cut_short |= gap > TUNING.wary_patience;
         let is_late = gap >= SHORTEST_FREEZE;
         if !std::mem::replace(&mut self.freezes.was_last_tick_late, is_late) && is_late {
             self.freezes.total += gap;
@@ -38,25 +41,29 @@ impl OpenSweep {
         self.is_cut_short || !self.freezes.total.is_zero()
     }
 
-    /// Whether a query that is in a hurry would be `suspect` only for receipts or witnesses that one
+    /// `Some` while a query that is in a hurry would be `suspect` only for receipts or witnesses that one
     /// with all its time would still wait for.
-    pub(super) fn is_too_soon_to_blame(&self, now: Time, query: &OpenQuery) -> bool {
-        let began = query.request.asked_at + self.freezes.total;
-        let last_moment = began + TUNING.usual_time;
-        query.request.deadline < last_moment
-            && (self.awaits_receipts_that_decide((now, last_moment), query)
-                || self.awaits_witnesses_that_decide((now, last_moment), query))
+    pub(super) fn wait_before_blaming(&self, now: Time, query: &OpenQuery) -> Option<WaitedFor> {
+        let last = query.request.asked_at + self.freezes.total + TUNING.usual_time;
+        (query.request.deadline < last).then_some(())?;
+        if self.awaits_receipts_that_decide((now, last), query) {
+            return Some(WaitedFor::MissingHosts);
+        }
+        self.awaits_witnesses_that_decide((now, last), query).then_some(WaitedFor::Witnesses)
     }
 
     fn awaits_receipts_that_decide(&self, (now, last): (Time, Time), query: &OpenQuery) -> bool {
         let topology = &self.receipts.topology;
         let tolerance = topology.registry.settings.into();
+        let terms = Terms { patience: TUNING.short_patience, last_moment: last, deadline: last };
         let decide_among = |seats: &dyn Fn(usize) -> Seats| {
             let (mut all, mut coming) = (HostCounts::default(), 0);
             for (part, flow) in self.flows.iter().enumerate().filter(|it| query.waits_for(it.0)) {
                 let counts = self.receipts.counts_of(part, seats(part));
                 all += counts;
-                coming += if now < flow.patient_until(last) { counts.unheard } else { 0 };
+                if counts.unheard > 0 && now < self.usual_wait(flow, seats(part), terms).0 {
+                    coming += counts.unheard;
+                }
             }
             let (heard, unheard) = (all.heard + coming, all.unheard - coming);
             all.exceeds(tolerance) && !HostCounts { heard, unheard, ..all }.exceeds(tolerance)
@@ -68,8 +75,7 @@ impl OpenSweep {
     fn awaits_witnesses_that_decide(&self, (now, last): (Time, Time), query: &OpenQuery) -> bool {
         let (topology, unsigned) = (&self.receipts.topology, query.unsigned());
         let parts = unsigned.iter().filter_map(|&it| Some(topology.place(it)?.part as usize));
-        let is_overdue =
-            |&it: &usize| self.flows[it].witnesses_due_at(topology.routes(it).len(), last) <= now;
+        let is_overdue = |&it: &usize| self.witnesses_given_up_at(&self.flows[it], last) <= now;
         let spoil = |witnesses: usize| witnesses * 10 > query.sketch.iter().count();
         spoil(unsigned.len()) && !spoil(parts.filter(is_overdue).count())
     }

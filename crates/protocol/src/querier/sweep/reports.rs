@@ -12,20 +12,12 @@ use tallyproof_sketch::{Checked, Digest, PerWitness, Proof, Report, Witness};
 use super::{OpenQuery, Receipts};
 use crate::{
     Time,
-<<<<<<< HEAD
-    querier::{Cores, Topology, topology::Place},
-    wire::{Extent, Route, WITNESSES_PER_REPORT},
-||||||| 9816bd34
-    querier::{Cores, Strangers, Topology, topology::Place},
-    wire::{Route, WITNESSES_PER_REPORT},
-=======
     querier::{
-        Cores, Strangers, Topology,
+        Cores, Topology,
         cores::{Pending, Urgency},
         topology::Place,
     },
-    wire::{Route, WITNESSES_PER_REPORT},
->>>>>>> draft
+    wire::{Extent, Route, WITNESSES_PER_REPORT},
 };
 
 /// The most signatures that are verified together. One that is false wastes the whole batch, and
