@@ -1,11 +1,7 @@
 //! Runs a protocol state machine on a UDP socket: one thread, blocking, and no work while idle.
 
-<<<<<<< HEAD
-mod called;
-||||||| 9816bd34
-=======
 mod arrival;
->>>>>>> draft
+mod called;
 mod driver;
 mod platform;
 mod querier_link;

@@ -1,15 +1,7 @@
 use std::{
     io::{self, ErrorKind},
-<<<<<<< HEAD
-    net::{IpAddr, SocketAddr, UdpSocket},
-    time::{Duration, Instant, SystemTime},
-||||||| 9816bd34
-    net::{SocketAddr, UdpSocket},
-    time::{Duration, Instant, SystemTime},
-=======
     net::{SocketAddr, UdpSocket},
     time::{Duration, Instant},
->>>>>>> draft
 };
 
 use rustix::{
@@ -21,14 +13,8 @@ use socket2::SockRef;
 use tallyproof_protocol::{Datagram, Outbox};
 
 use crate::{
-<<<<<<< HEAD
-    Link,
-    called::Called,
-||||||| 9816bd34
-    Link,
-=======
     Arrival, Link,
->>>>>>> draft
+    called::Called,
     platform::{Batches, may_refuse_offload, send_some},
     waker::{self, WakeReceiver, Waker},
 };
@@ -62,44 +48,14 @@ impl Intake {
 pub struct UdpLink {
     socket: UdpSocket,
     batches: Batches,
-<<<<<<< HEAD
     called: Called,
-||||||| 9816bd34
-=======
     intake: Intake,
->>>>>>> draft
     copies_per_packet: u8,
     waker: Waker,
     wake_socket: WakeReceiver,
     unsent: u64,
 }
 
-<<<<<<< HEAD
-/// A datagram, as the kernel delivered it.
-pub struct Arrival<'a> {
-    pub from: SocketAddr,
-    /// The address that was called, after [`UdpLink::reply_from_called_addresses`].
-    pub to: Option<IpAddr>,
-    pub bytes: &'a [u8],
-    /// How many identical copies came in one packet: at least 1.
-    pub copies: u8,
-    /// When it reached the socket, if [`UdpLink::record_arrival_times`] was called.
-    pub at: Option<SystemTime>,
-}
-
-||||||| 9816bd34
-/// A datagram, as the kernel delivered it.
-pub struct Arrival<'a> {
-    pub from: SocketAddr,
-    pub bytes: &'a [u8],
-    /// How many identical copies came in one packet: at least 1.
-    pub copies: u8,
-    /// When it reached the socket, if [`UdpLink::record_arrival_times`] was called.
-    pub at: Option<SystemTime>,
-}
-
-=======
->>>>>>> draft
 impl UdpLink {
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
         Self::with_intake(address, Intake::USUAL)
@@ -111,14 +67,16 @@ impl UdpLink {
         SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
         let (waker, wake_socket) = waker::pair()?;
         let called = Called::default();
-        let mut link =
-<<<<<<< HEAD
-            Self { socket, batches, called, copies_per_packet: 1, waker, wake_socket, unsent: 0 };
-||||||| 9816bd34
-            Self { socket, batches, copies_per_packet: 1, waker, wake_socket, unsent: 0 };
-=======
-            Self { socket, batches, intake, copies_per_packet: 1, waker, wake_socket, unsent: 0 };
->>>>>>> draft
+        let mut link = Self {
+            socket,
+            batches,
+            called,
+            intake,
+            copies_per_packet: 1,
+            waker,
+            wake_socket,
+            unsent: 0,
+        };
         link.set_offload(DEFAULT_OFFLOAD);
         Ok(link)
     }
@@ -214,19 +172,13 @@ impl UdpLink {
 
     /// Delivers what has arrived, without waiting. Returns false if more may be waiting.
     pub fn drain(&mut self, mut each: impl FnMut(Arrival<'_>)) -> io::Result<bool> {
-<<<<<<< HEAD
         let mut each = |arrival: Arrival<'_>| {
             if let Some(own) = arrival.to {
                 self.called.note(arrival.from, own);
             }
             each(arrival);
         };
-        for _ in 0..MAX_BATCHES_PER_DRAIN {
-||||||| 9816bd34
-        for _ in 0..MAX_BATCHES_PER_DRAIN {
-=======
         for _ in 0..self.intake.batches_per_drain {
->>>>>>> draft
             match self.batches.read(&self.socket, &mut each) {
                 Ok(true) => {}
                 Ok(false) => return Ok(true),

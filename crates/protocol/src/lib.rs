@@ -22,19 +22,9 @@ pub mod wire;
 pub use agent::{Agent, Leave, MissingKeys, Silent, Subnet, SweepCache, crowd_delay, open_lists};
 pub use node::{Datagram, MAX_DATAGRAM_BYTES, Node, Outbox, Time};
 pub use querier::{
-<<<<<<< HEAD
-    Asked, Collected, Cores, EarlierMatches, Event, FlowHealth, Gaps, Health, LATE_WITHIN,
-    LastHeard, Late, Load, Overloaded, Pace, PathChanges, PathState, Progress, Querier, ReachDoubt,
+    Asked, Claim, Collected, Copies, Cores, EarlierMatches, Event, FlowHealth, Health, LATE_WITHIN,
+    LastHeard, Late, Load, Overloaded, Pace, PathChanges, PathState, Progress, Querier, Reach,
     Scope, Scoping, Terms, Ticket, TooCostly, Topology,
-||||||| 9816bd34
-    Collected, Cores, EarlierMatches, Event, FlowHealth, Gaps, Health, LATE_WITHIN, LastHeard,
-    Late, Load, Overloaded, Pace, PathState, Progress, Querier, ReachDoubt, Scope, Scoping,
-    Strangers, Ticket, TooCostly, Topology,
-=======
-    Claim, Collected, Copies, Cores, EarlierMatches, Event, FlowHealth, Health, LATE_WITHIN,
-    LastHeard, Late, Load, Overloaded, Pace, PathState, Progress, Querier, Reach, Scope, Scoping,
-    Strangers, Ticket, TooCostly, Topology,
->>>>>>> draft
 };
 pub use relay::{Contact, Relay};
 pub use replay_window::is_same_run;

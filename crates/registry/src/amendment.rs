@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::layout::{UNPLACED, WAITING};
 use crate::{
-    AgentEntry, AgentId, ExtraPath, NewLink, PublicKey, QuerierEntry, QuerierId, Registry,
-    RelayEntry, RelayId, Rotation, RotationStep, Settings, StoreEntry, StoreId,
+    AgentEntry, AgentId, ExtraPath, PublicKey, QuerierEntry, QuerierId, Registry, RelayEntry,
+    RelayId, Rotation, RotationStep, Settings, StoreEntry, StoreId,
 };
 
 /// A change that an operator or a new node asks for. The caller must validate its names and keys.
@@ -73,25 +73,23 @@ pub struct Amendment {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     zones: Vec<(RelayId, Option<String>)>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    extra_paths: Vec<SetChange<ExtraPath>>,
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    new_links: Vec<SetChange<NewLink>>,
+    extra_paths: Vec<PathChange>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-enum SetChange<T> {
-    Added(T),
-    Removed(T),
+enum PathChange {
+    Added(ExtraPath),
+    Removed(ExtraPath),
 }
 
-impl<T: Ord + Copy> SetChange<T> {
-    fn between(old: &BTreeSet<T>, new: &BTreeSet<T>) -> Vec<Self> {
+impl PathChange {
+    fn between(old: &BTreeSet<ExtraPath>, new: &BTreeSet<ExtraPath>) -> Vec<Self> {
         let added = new.difference(old).copied().map(Self::Added);
         old.difference(new).copied().map(Self::Removed).chain(added).collect()
     }
 
-    fn apply(self, set: &mut BTreeSet<T>) {
+    fn apply(self, set: &mut BTreeSet<ExtraPath>) {
         match self {
             Self::Added(member) => set.insert(member),
             Self::Removed(member) => set.remove(&member),
@@ -122,7 +120,7 @@ impl Amendment {
 
     /// Those that it adds or ends.
     pub fn extra_paths(&self) -> impl Iterator<Item = &ExtraPath> {
-        self.extra_paths.iter().map(|(SetChange::Added(path) | SetChange::Removed(path))| path)
+        self.extra_paths.iter().map(|(PathChange::Added(path) | PathChange::Removed(path))| path)
     }
 
     /// If it changes them.
@@ -160,13 +158,11 @@ impl Registry {
             next.lay_paths_without(unfit);
         }
         next.keep_only_shortcuts();
-        next.date_links(self);
         let relays = (0..next.relays.len() as u32).map(RelayId);
         let rezoned = relays.filter(|&it| self.zone_of(it) != next.zone_of(it));
         Amendment {
             zones: rezoned.map(|it| (it, next.zones.get(&it).cloned())).collect(),
-            extra_paths: SetChange::between(&self.extra_paths, &next.extra_paths),
-            new_links: SetChange::between(&self.new_links, &next.new_links),
+            extra_paths: PathChange::between(&self.extra_paths, &next.extra_paths),
             version: next.version,
             after: Some(self.version),
             queriers: changed(&self.queriers, next.queriers),
@@ -194,7 +190,6 @@ impl Registry {
         amendment.rotations.into_iter().for_each(|rotations| self.rotations = rotations);
         amendment.zones.into_iter().for_each(|(relay, zone)| self.set_zone(relay, zone));
         amendment.extra_paths.into_iter().for_each(|it| it.apply(&mut self.extra_paths));
-        amendment.new_links.into_iter().for_each(|it| it.apply(&mut self.new_links));
         // An earlier release moves routes without knowing of their shortcuts.
         self.keep_only_shortcuts();
     }

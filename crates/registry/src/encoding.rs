@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ExtraPath, NewLink, Registry, RelayId, Rotation, Settings, StoreId, settings::unstated_ceiling,
+    ExtraPath, Registry, RelayId, Rotation, Settings, StoreId, settings::unstated_ceiling,
 };
 
 /// Postcard numbers the variants by position, so add new ones at the end.
@@ -21,7 +21,6 @@ enum Extension {
     CheckInS(u32),
     Zone((RelayId, String)),
     ExtraPath(ExtraPath),
-    NewLink(NewLink),
 }
 
 pub(crate) fn encode(registry: &Registry) -> postcard::Result<Vec<u8>> {
@@ -39,7 +38,6 @@ pub(crate) fn encode(registry: &Registry) -> postcard::Result<Vec<u8>> {
         rotations,
         zones,
         extra_paths,
-        new_links,
     } = registry;
     let Settings {
         paths,
@@ -66,7 +64,6 @@ pub(crate) fn encode(registry: &Registry) -> postcard::Result<Vec<u8>> {
     }
     extensions.extend(zones.clone().into_iter().map(Extension::Zone));
     extensions.extend(extra_paths.iter().copied().map(Extension::ExtraPath));
-    extensions.extend(new_links.iter().copied().map(Extension::NewLink));
 
     let settings = (paths, max_children, tolerated_offline, keepalive_s);
     let bytes =
@@ -101,7 +98,6 @@ pub(crate) fn decode(bytes: &[u8]) -> postcard::Result<Registry> {
             Extension::CheckInS(period_s) => registry.settings.check_in_s = period_s,
             Extension::Zone((relay, zone)) => _ = registry.zones.insert(relay, zone),
             Extension::ExtraPath(path) => _ = registry.extra_paths.insert(path),
-            Extension::NewLink(link) => _ = registry.new_links.insert(link),
         }
     }
     Ok(registry)

@@ -15,7 +15,6 @@ mod keys;
 mod layout;
 #[cfg(feature = "test-hooks")]
 pub mod meter;
-mod new_links;
 mod registry;
 mod relay_view;
 mod rotation;
@@ -29,7 +28,6 @@ pub use delta::{DeltaError, RelayViewDelta};
 pub use extra_paths::{ExtraPath, Pulse};
 pub use ids::{AgentId, QuerierId, RelayId, StoreId};
 pub use keys::{PublicKey, Secret, SecretKey, Signature, verify_all, verify_each};
-pub use new_links::NewLink;
 pub use registry::{
     AgentEntry, MAX_PATHS, QuerierEntry, Registry, RegistryError, RelayEntry, StoreEntry,
 };

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::{
-    AgentId, ExtraPath, NewLink, PublicKey, RelayId, Rotation, SecretKey, Settings, Signature,
-    StoreId, encoding,
+    AgentId, ExtraPath, PublicKey, RelayId, Rotation, SecretKey, Settings, Signature, StoreId,
+    encoding,
 };
 
 /// The most relays that a store, or a relay, reports to.
@@ -42,8 +42,6 @@ pub struct Registry {
     /// The paths that the queriers have added round relays that are down.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub extra_paths: BTreeSet<ExtraPath>,
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub new_links: BTreeSet<NewLink>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -124,7 +122,6 @@ impl Registry {
             rotations: Vec::new(),
             zones: BTreeMap::new(),
             extra_paths: BTreeSet::new(),
-            new_links: BTreeSet::new(),
         }
     }
 
@@ -276,9 +273,6 @@ impl Registry {
         }
         if !self.extra_paths.iter().all(|&path| self.is_shortcut(path)) {
             return Err(RegistryError::Malformed("an extra path follows no route".into()));
-        }
-        if self.new_links.iter().any(|link| link.store.index() >= self.stores.len()) {
-            return Err(RegistryError::Malformed("a link names an unknown store".into()));
         }
         Ok(self)
     }

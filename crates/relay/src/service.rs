@@ -56,17 +56,9 @@ pub fn run<L: Link, N: RelayNode>(
     if let Some(known) = files::read(&addresses).ok().and_then(|b| postcard::from_bytes(&b).ok()) {
         relay.restore(known);
     }
-<<<<<<< HEAD
     let departed = files::read(&config.data_dir.join(DEPARTED_FILE)).unwrap_or_default();
     relay.restore_departed(postcard::from_bytes(&departed).unwrap_or_default());
-    let mut window =
-        WindowFile::restore(&config.data_dir, &mut relay).context("cannot start a thread")?;
-||||||| 9816bd34
-    let mut window =
-        WindowFile::restore(&config.data_dir, &mut relay).context("cannot start a thread")?;
-=======
     let mut window = WindowFile::restore(&config.data_dir, &mut relay);
->>>>>>> draft
     let mut node = wrap_node(relay, &key, &view);
     tracing::info!(listen = %config.listen_udp, version = view.version, "relaying");
     drop(view);

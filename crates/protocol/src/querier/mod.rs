@@ -83,13 +83,9 @@ pub struct Querier {
     idle_sweep: Option<(Time, (Time, u64))>,
     /// The same for a querier that is not watching, but whose last sweeps heard nobody.
     recheck: Option<(Time, (Time, u64))>,
-<<<<<<< HEAD
     /// See [`Self::note_awake`].
     awake_at: Option<Time>,
-||||||| 9816bd34
-=======
     takeover: Takeover,
->>>>>>> draft
     events: VecDeque<Event>,
     cores: Cores,
     rng: StdRng,
@@ -133,12 +129,8 @@ impl Querier {
             )),
             idle_sweep: None,
             recheck: None,
-<<<<<<< HEAD
             awake_at: None,
-||||||| 9816bd34
-=======
             takeover: Takeover::default(),
->>>>>>> draft
             events: VecDeque::new(),
             cores: Cores::default(),
             rng,
@@ -214,10 +206,7 @@ impl Querier {
         if !Sweep::can_carry(&[&prompt]) {
             return Err(Overloaded);
         }
-        // A check's time is cut when it leaves the queue.
-        let budget =
-            if prompt.check.is_some() { budget } else { budget.min(TUNING.sweep_lifetime) };
-        let (ticket, deadline) = (self.next_ticket, now + budget);
+        let (ticket, deadline) = (self.next_ticket, now + budget.min(TUNING.sweep_lifetime));
         self.next_ticket.0 += 1;
         let came_alone = self.queue.len() == 0 && self.has_no_caller();
         push(
@@ -417,19 +406,9 @@ impl Querier {
         sweep.uncopied_since = self.uncopied_since();
         sweep.check_replies(now, &mut self.fleet, &self.cores);
         self.fleet.forgers.update(now, std::mem::take(&mut sweep.reports.forgeries));
-<<<<<<< HEAD
         self.fleet.has_met_strangers |= sweep.reports.has_strangers;
-        sweep.tick(now, (&self.fleet, &self.sweeps), (&mut self.rng, &self.cores), out);
-        self.paths.call_those_down(now, sweep, out);
-||||||| 9816bd34
-        self.fleet.strangers.take_from(&mut sweep.reports.strangers);
-        sweep.tick(now, (&self.fleet, &self.sweeps), (&mut self.rng, &self.cores), out);
-        self.paths.call_those_down(sweep, out);
-=======
-        self.fleet.strangers.take_from(&mut sweep.reports.strangers);
         sweep.tick(now, &self.fleet, &mut self.rng, &self.cores, out);
-        self.paths.call_those_down(sweep, out);
->>>>>>> draft
+        self.paths.call_those_down(now, sweep, out);
         sweep.ask_directly(now, &mut self.paths, &mut self.rng, out);
         sweep.seek_texts(now, (&self.fleet, &mut self.paths), &mut self.rng, out);
         self.events.extend(sweep.reports.proofs[known..].iter().cloned().map(Event::Proven));
@@ -448,34 +427,14 @@ impl Querier {
                 given += 1;
             }
         }
-<<<<<<< HEAD
-        sweep.shortfall.take_if(|_| sweep.queries.iter().all(|it| it.is_answered));
-        self.schedule.follow(now, sweep, &mut self.fleet.pace);
-        if self.fleet.hiding.is_some() && self.queue.len() > 0 {
-            self.fleet.pace.lift_limits();
-        }
-        self.events.extend(sweep.close_records(now, &self.fleet));
-||||||| 9816bd34
-        sweep.shortfall.take_if(|_| sweep.queries.iter().all(|it| it.is_answered));
-        self.schedule.follow(now, sweep, &mut self.fleet.pace);
-        self.events.extend(sweep.close_records(now));
-=======
         sweep.weigh_load(now, &mut self.fleet);
-        self.events.extend(sweep.close_records(now));
->>>>>>> draft
+        self.events.extend(sweep.close_records(now, &self.fleet));
         if !sweep.is_over(now) {
             return true;
         }
         self.fleet.changed_paths.date(now);
-<<<<<<< HEAD
-        let FleetState { droppers, pings, quarantined, changed_paths, .. } = &mut self.fleet;
-        droppers.update(now, (sweep, pings), quarantined, changed_paths);
-||||||| 9816bd34
-        self.fleet.droppers.update(now, sweep, &self.fleet.quarantined, &self.fleet.changed_paths);
-=======
         let FleetState { droppers, quarantined, changed_paths, pings, .. } = &mut self.fleet;
         droppers.update(now, sweep, quarantined, changed_paths, pings);
->>>>>>> draft
         self.fleet.note_late_receipts(sweep, sweep.end_direct(now, &mut self.paths));
         let back_on = sweep.back_on();
         self.events
@@ -509,22 +468,10 @@ impl Querier {
         let withheld = sampled.withheld();
         let mut collected =
             Collected::new(asked, sampled, Arc::clone(&sweep.receipts), self.earlier.clone());
-<<<<<<< HEAD
         (collected.complete, collected.was_interrupted) = (complete, sweep.was_interrupted());
         collected.waited_for = waited_for;
         collected.direct_path =
             sweep.account_for_direct(query, &self.paths, &self.fleet.last_heard);
-        let unsigned = if complete { withheld.len() } else { query.unsigned_matches() };
-||||||| 9816bd34
-        (collected.complete, collected.was_interrupted) = (complete, sweep.is_cut_short);
-        collected.waited_for = waited_for;
-        collected.direct_path = sweep.direct.account(now, query, &sweep.receipts, &self.paths);
-        let unsigned = if complete { withheld.len() } else { query.unsigned_matches() };
-=======
-        (collected.complete, collected.was_interrupted) = (complete, sweep.is_cut_short);
-        (collected.waited_for, collected.is_quiet) = (waited_for, query.is_quiet());
-        collected.direct_path = sweep.direct.account(now, query, &sweep.receipts, &self.paths);
->>>>>>> draft
         // The hosts that have filled the direct path's bound count, wherever they are.
         let is_spared =
             |&part: &usize| !query.waits_for(part) && collected.direct_path.left_out == 0;

@@ -17,9 +17,6 @@ const QUERY_COST: usize = 16_000;
 /// So few queries are not taken for the cause of any lateness until an answer is spoiled.
 pub const MODEST_WIDTH: usize = 16;
 
-/// However late the fleet is, a sweep may have this many checks.
-const FEWEST_CHECKS: f64 = 12.0;
-
 /// The other queriers copy the sweeper's, so that the next sweeper is as careful as the last.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Pace {
@@ -34,8 +31,6 @@ pub struct Pace {
 pub struct Limits {
     hosts_per_s: Limit,
     width: Limit,
-    /// The most checks in a sweep. Their receipts alone can fill a narrow uplink.
-    checks: Limit,
     pub busy_for: Duration,
 }
 
@@ -53,7 +48,6 @@ impl Default for Limits {
         Self {
             hosts_per_s: Limit::new(rate, rate / 60.0..=rate * 5.0),
             width: Limit::new(most, 1.0..=most),
-            checks: Limit::new(most / 2.0, FEWEST_CHECKS..=most),
             busy_for: TUNING.initial_rtt,
         }
     }
@@ -79,128 +73,13 @@ impl Limits {
         Duration::from_secs_f64(work(hosts, queries) / self.hosts_per_s.get()).min(LONGEST_SPREAD)
     }
 
-<<<<<<< HEAD
-    /// The most queries whose work fits the longest spread. More would overload the fleet.
-    pub fn width(&self, hosts: usize) -> usize {
-        let fits = |it: &usize| work(hosts, *it) <= self.hosts_per_s * LONGEST_SPREAD.as_secs_f64();
-        (LEAST_WIDTH..=Verdicts::MAX_QUERIES).rfind(fits).unwrap_or(LEAST_WIDTH).min(self.widest)
-    }
-
-    /// The same beside other sweeps that have this much work. A lone sweep may always have one.
-    pub fn width_beside(&self, hosts: usize, in_flight: f64) -> usize {
-        let fits = |it: &usize| self.has_room(in_flight + work(hosts, *it));
-        (1..=self.width(hosts)).rfind(fits).unwrap_or(usize::from(in_flight == 0.0))
-    }
-
-    pub fn has_room(&self, load: f64) -> bool {
-        self.window.is_none_or(|it| load <= it)
-    }
-
-    pub fn is_limited(&self) -> bool {
-        self.window.is_some()
-    }
-
-    /// Whether it is behind, and has lately had too much work.
-    pub fn was_overloaded(&self) -> bool {
-        self.is_behind && self.window.is_some()
-    }
-
-    /// Learns that this much work in flight overloaded the fleet.
-    pub fn cut(&mut self, hosts: usize, load: f64) {
-        let window = self.window.map_or(load, |it| it.min(load)) * 0.6;
-        (self.window, self.is_behind) = (Some(window.max(work(hosts, 1))), true);
-    }
-
-    /// Learns that the load is not what spoils the answers.
-    pub fn lift_limits(&mut self) {
-        *self = Self { hosts_per_s: self.hosts_per_s, ..Self::default() };
-    }
-
-    /// Learns that a sweep of this many queries was answered in time, with this `load` in flight.
-    ///
-    /// A modest limit rises quickly, and even if the sweep was late, since loss may be the cause. A
-    /// larger one rises gently or falls, and is lifted once it is far above any load.
-    pub fn adjust(&mut self, (hosts, queries): (usize, usize), load: f64, is_late: bool) {
-        let (modest, own) = (modest_load(hosts), work(hosts, queries));
-        let window = match self.window {
-            Some(it) if it < modest => Some(it + own / if is_late { 4.0 } else { 1.0 }),
-            it if is_late && load > modest.max(SMALL_LOAD) => {
-                Some((it.unwrap_or(load).min(load) - own / 10.0).max(modest))
-            }
-            it => it.map(|it| it + own / 5.0),
-        };
-        self.window = window.filter(|&it| it < 3.0 * work(hosts, Verdicts::MAX_QUERIES));
-    }
-
-    /// Whether the fleet has room for a second sweep beside one of this size.
-||||||| 9816bd34
-    /// The most queries whose work fits the longest spread. More would overload the fleet.
-    pub fn width(&self, hosts: usize) -> usize {
-        let fits = |it: &usize| work(hosts, *it) <= self.hosts_per_s * LONGEST_SPREAD.as_secs_f64();
-        (LEAST_WIDTH..=Verdicts::MAX_QUERIES).rfind(fits).unwrap_or(LEAST_WIDTH).min(self.widest)
-    }
-
-    /// The same beside other sweeps that have this much work. A lone sweep may always have one.
-    pub fn width_beside(&self, hosts: usize, in_flight: f64) -> usize {
-        let fits = |it: &usize| self.has_room(in_flight + work(hosts, *it));
-        (1..=self.width(hosts)).rfind(fits).unwrap_or(usize::from(in_flight == 0.0))
-    }
-
-    pub fn has_room(&self, load: f64) -> bool {
-        self.window.is_none_or(|it| load <= it)
-    }
-
-    pub fn is_limited(&self) -> bool {
-        self.window.is_some()
-    }
-
-    /// Whether it is behind, and has lately had too much work.
-    pub fn was_overloaded(&self) -> bool {
-        self.is_behind && self.window.is_some()
-    }
-
-    /// Learns that this much work in flight overloaded the fleet.
-    pub fn cut(&mut self, hosts: usize, load: f64) {
-        let window = self.window.map_or(load, |it| it.min(load)) * 0.6;
-        (self.window, self.is_behind) = (Some(window.max(work(hosts, 1))), true);
-    }
-
-    /// Learns that a sweep of this many queries was answered in time, with this `load` in flight.
-    ///
-    /// A modest limit rises quickly, and even if the sweep was late, since loss may be the cause. A
-    /// larger one rises gently or falls, and is lifted once it is far above any load.
-    pub fn adjust(&mut self, (hosts, queries): (usize, usize), load: f64, is_late: bool) {
-        let (modest, own) = (modest_load(hosts), work(hosts, queries));
-        let window = match self.window {
-            Some(it) if it < modest => Some(it + own / if is_late { 4.0 } else { 1.0 }),
-            it if is_late && load > modest.max(SMALL_LOAD) => {
-                Some((it.unwrap_or(load).min(load) - own / 10.0).max(modest))
-            }
-            it => it.map(|it| it + own / 5.0),
-        };
-        self.window = window.filter(|&it| it < 3.0 * work(hosts, Verdicts::MAX_QUERIES));
-    }
-
-    /// Whether the fleet has room for a second sweep beside one of this size.
-=======
     /// Whether a sweep has a lone query, or its others add less work than one would in a large fleet.
->>>>>>> draft
     pub fn is_light(&self, hosts: usize, queries: usize) -> bool {
         work(hosts, queries) < (hosts + QUERY_COST) as f64
     }
 
     pub fn width(&self) -> usize {
         self.width.get() as usize
-    }
-
-    pub fn checks(&self) -> usize {
-        self.checks.get() as usize
-    }
-
-    /// Learns from a sweep with checks, whose replies were this late. Checks give way well before
-    /// that would spoil an answer.
-    pub fn follow_checks(&mut self, now: Time, started_at: Time, lag: Duration) {
-        self.checks.follow(now, started_at, self.checks.get(), lag, TUNING.lag / 2);
     }
 
     /// Whether the fleet has lately had too many queries.
@@ -251,20 +130,4 @@ impl Limits {
 /// In hosts that are asked one question.
 fn work(hosts: usize, queries: usize) -> f64 {
     (hosts + queries.saturating_sub(1) * hosts.min(QUERY_COST)) as f64
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn checks_fill_a_prompt_fleets_sweeps_and_give_way_in_a_late_one_before_analysts_do() {
-        let (mut limits, mut seconds) = (Limits::default(), 0..);
-        for (lag_ms, checks) in [(100, 64), (700, 12), (300, 64)] {
-            for now in seconds.by_ref().take(12).map(|it| Duration::from_secs(it).into()) {
-                limits.follow_checks(now, now, Duration::from_millis(lag_ms));
-            }
-            assert_eq!((limits.checks(), limits.width()), (checks, 64));
-        }
-    }
 }

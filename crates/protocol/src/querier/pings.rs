@@ -30,13 +30,10 @@ const TO_LOWER_RELAYS: (u64, u64) = (50, 100);
 const LOWER_RELAYS_PER_PING: u64 = 100;
 const WHILE_IN_DOUBT: u64 = 5;
 const MISSES_WHEN_DOWN: u64 = 12;
-<<<<<<< HEAD
 /// While a late record is open, a lower relay is in doubt unless it was heard within this many.
 const WHILE_LISTENING: u64 = 15;
 /// A busy relay may be behind by this many.
 const PONGS_ON_THEIR_WAY: u64 = 15;
-||||||| 9816bd34
-=======
 /// A relay that is silent for fewer pings than this may only be restarting, and is not gone round.
 const PINGS_TO_STAY_DOWN: u64 = 50;
 /// Hosts take up to this many to find a relay that is back.
@@ -49,7 +46,6 @@ const PINGS_WHEN_CUT_OFF: u64 = 12;
 const MAX_ASKED_FOR_PARTS: usize = 256;
 /// The share of the counts of recent pongs that outlasts each ping.
 const PONGS_KEPT: f32 = 0.8;
->>>>>>> draft
 const COPIES: u8 = 2;
 const YOUNG_SWEEP: Duration = Duration::from_millis(400);
 
@@ -74,13 +70,6 @@ struct Link {
     /// The value of `sent` when the relay was last heard.
     heard_after: u64,
     has_answered: bool,
-    /// The number of the ping that ended its latest spell out of reach. Pongs that are only late make none.
-    back_at: u64,
-    /// The same for a lower relay, which gets only some of the pings.
-    revived_at: u64,
-    /// By how many pings its quickest pong was behind, and the value of `sent` when one last was by far more.
-    least_lag: u64,
-    lagged_at: Option<u64>,
     /// How many pings the relay has been sent since it was last heard.
     missed: u64,
     /// The value of `sent` at the first of those.
@@ -88,6 +77,11 @@ struct Link {
     /// Its value when the relay last ended a run of misses, and one that had it taken for down.
     resumed_after: u64,
     revived_after: Option<u64>,
+    /// The number of the ping that ended its latest spell out of reach. Pongs that are only late make none.
+    back_at: u64,
+    /// By how many pings its quickest pong was behind, and the value of `sent` when one last was by far more.
+    least_lag: Option<u64>,
+    lagged_at: Option<u64>,
     /// Whether it is sent every ping.
     is_top: bool,
 }
@@ -133,34 +127,6 @@ impl Pings {
         })
     }
 
-<<<<<<< HEAD
-    pub fn latest(&self) -> u64 {
-        self.sent
-    }
-
-    /// Whether the relay has been in reach from this ping on, as far as pongs have had time to show.
-    pub fn has_stayed_in_reach(&self, top: RelayId, since: u64) -> bool {
-        self.was_heard_within(top, PONGS_ON_THEIR_WAY)
-            && self.links.get(&top).is_none_or(|link| link.back_at <= since)
-    }
-
-    /// Whether a pong since this ping has shown that the relay, or the link to it, is behind with its work.
-    pub fn has_lagged(&self, top: RelayId, since: u64) -> bool {
-        self.links.get(&top).is_some_and(|link| link.lagged_at >= Some(since))
-    }
-
-    /// Whether the relay is running, but may not have had the orders since this ping in time, or at all.
-    pub fn has_faltered(&self, top: RelayId, since: u64) -> bool {
-        let is_steady = self.is_in_reach(top) && self.has_stayed_in_reach(top, since);
-        !self.is_down(top) && (!is_steady || self.has_lagged(top, since))
-    }
-
-    fn was_heard_within(&self, top: RelayId, pings: u64) -> bool {
-        self.links.get(&top).is_none_or(|link| self.sent - link.heard_after <= pings)
-||||||| 9816bd34
-    fn was_heard_within(&self, top: RelayId, pings: u64) -> bool {
-        self.links.get(&top).is_none_or(|link| self.sent - link.heard_after <= pings)
-=======
     /// Whether it has missed more pings in a row than loss explains.
     pub fn is_silent(&self, relay: RelayId) -> bool {
         self.links.get(&relay).is_some_and(|link| link.missed > MISSES)
@@ -179,6 +145,42 @@ impl Pings {
 
     pub fn latest(&self) -> u64 {
         self.sent
+    }
+
+    /// Whether the relay has been in reach from this ping on, as far as pongs have had time to show.
+    pub fn has_stayed_in_reach(&self, relay: RelayId, since: u64) -> bool {
+        self.links.get(&relay).is_none_or(|link| {
+            link.back_at <= since
+                && match link.is_top {
+                    true => self.sent - link.heard_after <= PONGS_ON_THEIR_WAY,
+                    false => link.missed <= MISSES,
+                }
+        })
+    }
+
+    /// The same for a relay of any layer while a record is open, when a lower one must keep answering too.
+    pub fn has_lasted(&self, relay: RelayId, since: u64) -> bool {
+        let is_answering = |link: &Link| {
+            link.has_answered
+                && self.sent - link.heard_after <= WHILE_LISTENING + PONGS_ON_THEIR_WAY
+        };
+        self.has_stayed_in_reach(relay, since)
+            && self.links.get(&relay).is_none_or(|link| link.is_top || is_answering(link))
+    }
+
+    /// Whether a pong since this ping has shown that the relay, or the link to it, is behind with its work.
+    pub fn has_lagged(&self, relay: RelayId, since: u64) -> bool {
+        self.links.get(&relay).is_some_and(|link| link.lagged_at >= Some(since))
+    }
+
+    /// Whether the relay is running, but may not have had the orders since this ping in time, or at all.
+    pub fn has_faltered(&self, relay: RelayId, since: u64) -> bool {
+        !self.is_down(relay) && (!self.has_held(relay, since) || self.has_lagged(relay, since))
+    }
+
+    /// Whether routes can start at this relay, and always could from this ping on.
+    fn has_held(&self, relay: RelayId, since: u64) -> bool {
+        self.is_in_reach(relay) && self.has_stayed_in_reach(relay, since)
     }
 
     /// `ping` is an earlier value of [`Self::latest`].
@@ -203,7 +205,6 @@ impl Pings {
         } else {
             Pulse::Steady
         }
->>>>>>> draft
     }
 
     /// Whether sweeps have for long heard nobody, and nobody has been heard since.
@@ -219,33 +220,18 @@ impl Pings {
         self.links.get(&relay).is_some_and(|link| link.missed > MISSES_WHEN_DOWN)
     }
 
-<<<<<<< HEAD
-    /// Whether the latest ping goes to this lower relay, while a late record is open.
-    fn is_due_for_a_record(&self, relay: RelayId) -> bool {
-        let is_known = self.links.get(&relay).is_some_and(|link| link.has_answered);
-        !(is_known && self.was_heard_within(relay, WHILE_LISTENING))
-            && (self.sent + u64::from(relay.0)).is_multiple_of(WHILE_IN_DOUBT)
-    }
-
-    /// Whether this lower relay has had no long silence from this ping on, in which a record was open.
-    pub fn has_lasted(&self, relay: RelayId, since: u64) -> bool {
-        self.links.get(&relay).is_none_or(|link| link.has_answered && link.revived_at <= since)
-            && self.was_heard_within(relay, WHILE_LISTENING + PONGS_ON_THEIR_WAY)
-    }
-
-    /// Whether the latest ping goes to this lower relay too.
-    fn is_due(&self, relay: RelayId) -> bool {
-||||||| 9816bd34
-    /// Whether the latest ping goes to this lower relay too.
-    fn is_due(&self, relay: RelayId) -> bool {
-=======
     /// Whether the latest ping goes to this lower relay too. `every` is for one that is not in doubt.
     fn is_due(&self, relay: RelayId, every: u64) -> bool {
->>>>>>> draft
         let is_in_doubt =
             !self.is_down(relay) && self.links.get(&relay).is_some_and(|link| link.missed > 0);
         let every = if is_in_doubt { WHILE_IN_DOUBT } else { every };
         (self.sent + u64::from(relay.0)).is_multiple_of(every)
+    }
+
+    /// Whether the latest ping goes to this lower relay, while a late record is open.
+    fn is_due_for_a_record(&self, relay: RelayId) -> bool {
+        let is_known = |it: &Link| it.has_answered && self.sent - it.heard_after <= WHILE_LISTENING;
+        !self.links.get(&relay).is_some_and(is_known) && self.is_due(relay, WHILE_IN_DOUBT)
     }
 
     /// A reply to a young sweep is as good as a pong, which a busy link may drop. A later one may
@@ -264,33 +250,21 @@ impl Pings {
         let link = self.links.get_mut(&top)?;
         let is_new = link.answered < number && number <= self.sent;
         (is_new && topology.relay_key(top)?.verifies(frame)).then_some(())?;
-<<<<<<< HEAD
-        let back_at = if number - link.answered > MISSES + 1 { number } else { link.back_at };
-        let lag = self.sent - number;
-        let least_lag = lag.min(link.least_lag);
-        *link = Link {
-            least_lag,
-            lagged_at: (lag > least_lag + MISSES).then_some(self.sent).or(link.lagged_at),
-            answered: number,
-            heard_after: self.sent,
-            has_answered: true,
-            back_at,
-            revived_at: if link.missed > MISSES { number } else { link.revived_at },
-            missed: 0,
-        };
-||||||| 9816bd34
-        *link = Link { answered: number, heard_after: self.sent, has_answered: true, missed: 0 };
-=======
         let had_missed = if link.is_top {
             number > link.answered + 1
         } else {
             number > link.missed_from && link.missed > 1
         };
         self.recent_pongs[usize::from(had_missed)] += 1.0;
+        if MISSES < if link.is_top { number - link.answered - 1 } else { link.missed } {
+            link.back_at = number;
+        }
+        let lag = self.sent - number;
+        let least_lag = *link.least_lag.insert(link.least_lag.map_or(lag, |it| it.min(lag)));
+        link.lagged_at = (lag > least_lag + MISSES).then_some(self.sent).or(link.lagged_at);
         link.end_misses(self.sent);
         (link.answered, link.heard_after, link.has_answered) = (number, self.sent, true);
         self.answered_after = self.sent;
->>>>>>> draft
         Some(())
     }
 }
@@ -326,35 +300,15 @@ impl Querier {
         if !pings.is_deaf() {
             pings.while_silent = if hears_nobody { pings.while_silent + 1 } else { 0 };
         }
-<<<<<<< HEAD
-        if pings.is_deaf() {
-            self.fleet.shortfalls.end_calm();
-        }
-        let is_due = |relay| {
-            (self.idle_sweep.is_some() && pings.is_due(relay))
-                || (is_listening && pings.is_due_for_a_record(relay))
-        };
-        let relays = self.topology.registry.serving();
-        let due = relays.filter(|&(id, it)| it.parents.is_empty() || is_due(id));
-        let due = Vec::from_iter(due.map(|(id, _)| id));
-        self.probe(&due, out);
-||||||| 9816bd34
-        if pings.is_deaf() {
-            self.fleet.shortfalls.end_calm();
-        }
-        let is_due = |relay| self.idle_sweep.is_some() && pings.is_due(relay);
-        let relays = self.topology.registry.serving();
-        let due = relays.filter(|&(id, it)| it.parents.is_empty() || is_due(id));
-        let due = Vec::from_iter(due.map(|(id, _)| id));
-        self.probe(&due, out);
-=======
         let (registry, pings) = (&self.topology.registry, &self.fleet.pings);
         let relays = registry.relays.len() as u64;
         let usual = (relays / LOWER_RELAYS_PER_PING).clamp(TO_LOWER_RELAYS.0, TO_LOWER_RELAYS.1);
         let tops = registry.placed().filter(|it| it.1.parents.is_empty());
         let is_scouting = tops.filter(|it| !pings.is_silent(it.0)).count() == 0;
         let is_due = |relay| {
-            if self.fleet.droppers.awaits_pong(relay, pings) {
+            if is_listening && pings.is_due_for_a_record(relay) {
+                true
+            } else if self.fleet.droppers.awaits_pong(relay, pings) {
                 pings.is_due(relay, WHILE_IN_DOUBT)
             } else if is_scouting {
                 pings.is_due(relay, relays.div_ceil(SCOUTS).min(usual))
@@ -386,7 +340,6 @@ impl Querier {
             })
         };
         relays.flatten().copied().filter(is_unknown).take(MAX_ASKED_FOR_PARTS)
->>>>>>> draft
     }
 
     /// Sends the latest ping to these relays, of any layer.
@@ -399,19 +352,7 @@ impl Querier {
             let link = pings.links.entry(id).or_insert(Link {
                 answered: before,
                 heard_after: before,
-<<<<<<< HEAD
-                has_answered: false,
-                back_at: 0,
-                revived_at: 0,
-                least_lag: u64::MAX,
-                lagged_at: None,
-                missed: 0,
-||||||| 9816bd34
-                has_answered: false,
-                missed: 0,
-=======
                 ..Link::default()
->>>>>>> draft
             });
             if link.missed == 0 {
                 link.missed_from = pings.sent;
@@ -423,12 +364,6 @@ impl Querier {
         }
     }
 
-<<<<<<< HEAD
-    /// Whether a relay at which some route starts answers no pings.
-    pub fn lacks_a_top_relay(&self) -> bool {
-        self.lost_top_relays() > 0
-    }
-
     /// The number of the latest ping, for [`Self::has_kept_its_routes_since`].
     pub fn latest_ping(&self) -> u64 {
         self.fleet.pings.latest()
@@ -437,174 +372,10 @@ impl Querier {
     /// Whether every store has had a route to this querier from this ping on.
     pub fn has_kept_its_routes_since(&self, ping: u64) -> bool {
         let (topology, pings) = (&self.topology, &self.fleet.pings);
-        let has_held = |top| pings.is_in_reach(top) && pings.has_stayed_in_reach(top, ping);
-        (0..topology.parts.len()).all(|part| topology.routes(part).iter().any(|it| has_held(it[0])))
+        let has_route = |part| topology.routes(part).iter().any(|it| pings.has_held(it[0], ping));
+        (0..topology.parts.len()).all(has_route)
     }
 
-    pub(super) fn lost_top_relays(&self) -> usize {
-        self.top_relays_lost_for(0)
-    }
-
-    /// How many top relays have been out of reach throughout this many pings.
-    pub fn top_relays_lost_for(&self, pings: u64) -> usize {
-        let tops = self.topology.registry.serving().flat_map(|(_, it)| &it.parents);
-        let serving_stores = self.topology.registry.stores.iter().flat_map(|it| &it.relays);
-        let is_lost = |&&relay: &&RelayId| {
-            self.topology.registry.relays[relay.index()].parents.is_empty()
-                && !self.fleet.pings.was_heard_within(relay, MISSES + pings)
-        };
-        BTreeSet::from_iter(tops.chain(serving_stores).filter(is_lost)).len()
-    }
-
-    /// What this querier misses now, by its pings and its last sweep.
-    pub fn gaps(&self) -> Gaps {
-        Gaps { top_relays: self.lost_top_relays(), stores: self.fleet.unheard_stores.len() }
-    }
-
-    /// The same by the open sweeps that are at least this old. A younger one has had less time
-    /// than a trial that has taken so long.
-    pub fn gaps_in_open_sweeps(&self, age: Duration) -> Gaps {
-        let older = self.sweeps.iter().filter(|it| it.wake_at() - it.started_at >= age);
-        let stores = older.filter(|it| it.shortfall.is_some()).map(|it| it.lost_stores).max();
-        stores.map_or(Gaps::default(), |stores| Gaps { stores, ..self.gaps() })
-    }
-
-    /// How many receipts and witnesses this querier has been missing, if another querier might get them.
-    pub fn doubt_about_reach(&self) -> Option<(ReachDoubt, u32)> {
-        let (topology, fleet) = (&self.topology, &self.fleet);
-        let lacks_a_route = |&(store, _): &(StoreId, u32)| {
-            let part = topology.part_index(PartId { store, number: 0 });
-            part.is_some_and(|it| fleet.has_lost_a_route(topology, it))
-        };
-        let poor = (fleet.shortfalls.sweeps_to_clear > 0).then_some(fleet.shortfalls.latest);
-        let late = self.sweeps.iter().filter_map(|it| it.shortfall).max();
-        let is_cut_off = |sweep: &&OpenSweep| {
-            sweep.shortfall.is_some()
-                && sweep.is_poor
-                && sweep.strain == Strain::None
-                && sweep.receipts.unheard_stores().iter().any(lacks_a_route)
-        };
-        let choked = self.sweeps.iter().filter(|it| it.is_choked);
-        if fleet.pings.is_deaf() {
-            let open = self.sweeps.last().map(|it| it.receipts.counts().unheard);
-            Some((ReachDoubt::Routes, open.unwrap_or(fleet.unheard_hosts)))
-        } else if let Some(lacking) = choked.filter_map(|it| it.shortfall).max() {
-            Some((ReachDoubt::Routes, lacking))
-        } else if let Some(sweep) = self.sweeps.iter().find(is_cut_off) {
-            Some((ReachDoubt::Routes, sweep.receipts.counts().unheard))
-        } else if fleet.doubted_stores.iter().any(lacks_a_route) {
-            Some((ReachDoubt::Routes, fleet.unheard_hosts))
-        } else if late > poor.map(|it| 2 * it) {
-            late.map(|it| (ReachDoubt::Late, it))
-        } else {
-            poor.map(|it| (ReachDoubt::Shortfall, it))
-        }
-    }
-
-    /// How many hosts this querier's open sweep on trial has yet to hear, and whether they are due.
-    pub fn progress_on_trial(&self) -> Option<(u32, bool)> {
-        let is_on_trial =
-            |it: &&OpenSweep| it.queries.iter().any(|it| it.is_trial() && !it.is_answered);
-        let sweep = self.sweeps.iter().rfind(is_on_trial)?;
-        Some((sweep.receipts.counts().unheard, sweep.is_usually_done()))
-    }
-
-    /// The number of the latest spell of trouble. What a trial showed in one says nothing of the next.
-    pub fn spell(&self) -> u32 {
-        self.fleet.shortfalls.spell
-    }
-
-    /// Takes over another querier's spell of trouble, which lasts until a sweep here is calm.
-    pub fn inherit_spell(&mut self, now: Time) {
-        self.fleet.shortfalls.note_trouble(now);
-    }
-
-||||||| 9816bd34
-    /// Whether a relay at which some route starts answers no pings.
-    pub fn lacks_a_top_relay(&self) -> bool {
-        self.lost_top_relays() > 0
-    }
-
-    pub(super) fn lost_top_relays(&self) -> usize {
-        self.top_relays_lost_for(0)
-    }
-
-    /// How many top relays have been out of reach throughout this many pings.
-    pub fn top_relays_lost_for(&self, pings: u64) -> usize {
-        let tops = self.topology.registry.serving().flat_map(|(_, it)| &it.parents);
-        let serving_stores = self.topology.registry.stores.iter().flat_map(|it| &it.relays);
-        let is_lost = |&&relay: &&RelayId| {
-            self.topology.registry.relays[relay.index()].parents.is_empty()
-                && !self.fleet.pings.was_heard_within(relay, MISSES + pings)
-        };
-        BTreeSet::from_iter(tops.chain(serving_stores).filter(is_lost)).len()
-    }
-
-    /// What this querier misses now, by its pings and its last sweep.
-    pub fn gaps(&self) -> Gaps {
-        Gaps { top_relays: self.lost_top_relays(), stores: self.fleet.unheard_stores.len() }
-    }
-
-    /// The same by the open sweeps that are at least this old. A younger one has had less time
-    /// than a trial that has taken so long.
-    pub fn gaps_in_open_sweeps(&self, age: Duration) -> Gaps {
-        let older = self.sweeps.iter().filter(|it| it.wake_at() - it.started_at >= age);
-        let stores = older.filter(|it| it.shortfall.is_some()).map(|it| it.lost_stores).max();
-        stores.map_or(Gaps::default(), |stores| Gaps { stores, ..self.gaps() })
-    }
-
-    /// How many receipts and witnesses this querier has been missing, if another querier might get them.
-    pub fn doubt_about_reach(&self) -> Option<(ReachDoubt, u32)> {
-        let (topology, fleet) = (&self.topology, &self.fleet);
-        let lacks_a_route = |&(store, _): &(StoreId, u32)| {
-            let part = topology.part_index(PartId { store, number: 0 });
-            part.is_some_and(|it| fleet.has_lost_a_route(topology, it))
-        };
-        let poor = (fleet.shortfalls.sweeps_to_clear > 0).then_some(fleet.shortfalls.latest);
-        let late = self.sweeps.iter().filter_map(|it| it.shortfall).max();
-        let is_cut_off = |sweep: &&OpenSweep| {
-            sweep.shortfall.is_some()
-                && sweep.is_poor
-                && sweep.strain == Strain::None
-                && sweep.receipts.unheard_stores().iter().any(lacks_a_route)
-        };
-        let choked = self.sweeps.iter().filter(|it| it.is_choked);
-        if fleet.pings.is_deaf() {
-            let open = self.sweeps.last().map(|it| it.receipts.counts().unheard);
-            Some((ReachDoubt::Routes, open.unwrap_or(fleet.unheard_hosts)))
-        } else if let Some(lacking) = choked.filter_map(|it| it.shortfall).max() {
-            Some((ReachDoubt::Routes, lacking))
-        } else if let Some(sweep) = self.sweeps.iter().find(is_cut_off) {
-            Some((ReachDoubt::Routes, sweep.receipts.counts().unheard))
-        } else if fleet.doubted_stores.iter().any(lacks_a_route) {
-            Some((ReachDoubt::Routes, fleet.unheard_hosts))
-        } else if late > poor.map(|it| 2 * it) {
-            late.map(|it| (ReachDoubt::Late, it))
-        } else {
-            poor.map(|it| (ReachDoubt::Shortfall, it))
-        }
-    }
-
-    /// How many hosts this querier's open sweep on trial has yet to hear, and whether they are due.
-    pub fn progress_on_trial(&self) -> Option<(u32, bool)> {
-        let is_on_trial =
-            |it: &&OpenSweep| it.queries.iter().any(|it| it.is_trial() && !it.is_answered);
-        let sweep = self.sweeps.iter().rfind(is_on_trial)?;
-        Some((sweep.receipts.counts().unheard, sweep.is_usually_done()))
-    }
-
-    /// The number of the latest spell of trouble. What a trial showed in one says nothing of the next.
-    pub fn spell(&self) -> u32 {
-        self.fleet.shortfalls.spell
-    }
-
-    /// Takes over another querier's spell of trouble, which lasts until a sweep here is calm.
-    pub fn inherit_spell(&mut self, now: Time) {
-        self.fleet.shortfalls.note_trouble(now);
-    }
-
-=======
->>>>>>> draft
     /// The same as [`Self::stores_with_a_route`], but none while sweeps hear nobody.
     pub fn stores_in_reach(&self) -> usize {
         if self.fleet.pings.is_deaf() { 0 } else { self.stores_with_a_route() }

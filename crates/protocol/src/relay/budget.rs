@@ -92,20 +92,6 @@ impl Budget {
                 self.full_until = self.repaid_at;
             }
         }
-<<<<<<< HEAD
-        if counted > 0 {
-            self.counted_at = now;
-        }
-        self.asked += f32::from(counted);
-        Stamp { is_counted: counted > 0, ..Stamp::at(now) }
-||||||| 9816bd34
-        if counted > 0 {
-            self.counted_at = now;
-        }
-        self.asked += f32::from(counted);
-        Stamp { sent_ms: clock_ms(now), is_counted: counted > 0 }
-=======
->>>>>>> draft
     }
 
     /// Takes a reply to any sweep, even one that is over. One that others have overtaken is from a slow
@@ -173,21 +159,9 @@ impl Budget {
     }
 }
 
-pub fn stamp(now: Time, is_counted: bool) -> Stamp {
-    Stamp { sent_ms: (now.micros / 1000) as u16, is_counted }
-}
-
 /// How long ago the request left that an agent has echoed, to the millisecond.
-<<<<<<< HEAD
-pub fn age(now: Time, stamp: Stamp) -> Duration {
-    Duration::from_millis(Stamp::at(now).sent_ms.wrapping_sub(stamp.sent_ms).into())
-||||||| 9816bd34
-pub fn age(now: Time, stamp: Stamp) -> Duration {
-    Duration::from_millis(clock_ms(now).wrapping_sub(stamp.sent_ms).into())
-=======
 pub fn age(now: Time, echo: Stamp) -> Duration {
-    Duration::from_millis(stamp(now, false).sent_ms.wrapping_sub(echo.sent_ms).into())
->>>>>>> draft
+    Duration::from_millis(Stamp::at(now).sent_ms.wrapping_sub(echo.sent_ms).into())
 }
 
 /// Whether a request of this `age` left at `time` or later.
@@ -207,7 +181,7 @@ mod tests {
         let (mut budget, mut now) = (Budget::default(), Time::default());
         for (n, &it) in round_trips_ms.iter().enumerate() {
             budget.spend(now, 1, if n == 0 { 0 } else { bytes }, 0);
-            let echo = stamp(now, false);
+            let echo = Stamp::at(now);
             now = now + Duration::from_millis(it);
             (0..70).for_each(|seat| budget.take_echo(now, PartId::of(StoreId(0), seat), echo));
         }

@@ -10,20 +10,14 @@ use std::time::Duration;
 use tallyproof_registry::{MAX_PATHS, RelayId, RelayView, SecretKey};
 use tallyproof_sketch::Fingerprint;
 
-use super::{
-    budget::{Budget, stamp},
-    receipts::Receipts,
-    stores::Part,
-    texts::Texts,
-    witnesses::Witnesses,
-};
+use super::{budget::Budget, receipts::Receipts, stores::Part, texts::Texts, witnesses::Witnesses};
 use crate::{
     Outbox, Time,
     timing::Retry,
     tuning::TUNING,
     wire::{
-        Content, FromAgent, Kind, More, PartId, Reply, Request, Route, Seats, SignedSweep, Task,
-        ToAgent, Turn, Work,
+        Content, FromAgent, Kind, More, PartId, Reply, Request, Route, Seats, SignedSweep, Stamp,
+        Task, ToAgent, Turn, Work,
     },
 };
 
@@ -44,6 +38,7 @@ pub struct Job {
     last_copies: u8,
     /// The routes that have brought an order, all of which carry the news.
     routes: Vec<Route>,
+    started_at: Time,
     /// With no new order, the job stops asking at this time.
     expires_at: Time,
     passes: Retry,
@@ -107,6 +102,7 @@ impl Job {
             copies,
             last_copies,
             routes: Vec::new(),
+            started_at: cx.now,
             expires_at: cx.now,
             passes: Retry::default(),
             turns: 0,
@@ -114,18 +110,10 @@ impl Job {
             heard_at: Time::default(),
             queue: Seats::default(),
             unlisted: Seats::default(),
-<<<<<<< HEAD
-            ask_at,
+            ask_at: None,
             returned: Seats::default(),
             ask_returned_at: None,
-            report_at,
-||||||| 9816bd34
-            ask_at,
-            report_at,
-=======
-            ask_at: None,
             report_at: None,
->>>>>>> draft
         }
     }
 
@@ -223,16 +211,6 @@ impl Job {
         }
     }
 
-<<<<<<< HEAD
-    fn take_echo(&mut self, now: Time, age: Duration) {
-        if let Goods::Receipts(goods) = &mut self.goods {
-            goods.take_echo(now, age);
-        }
-        if self.unanswered > 0 && has_left_since(self.full_pass_at, now, age) {
-            (self.unanswered, self.answered_at) = (0, now);
-        }
-    }
-
     /// Takes a hello that was overdue. If the host was not asked for that reason, it is now, once, even
     /// if the orders have ended: the late record must not lack it.
     pub fn take_return(&mut self, now: Time, seat: u8) {
@@ -249,25 +227,13 @@ impl Job {
                 break;
             }
             if matches!(&self.goods, Goods::Receipts(it) if it.has_passed_over(seat)) {
-                self.ask(seat, false, cx, out);
+                self.ask(seat, false, self.copies(true, cx), cx, out);
             }
             self.returned -= Seats::only(seat);
         }
         self.ask_returned_at = (!self.returned.is_empty()).then(|| cx.budget.ready_at(true));
     }
 
-||||||| 9816bd34
-    fn take_echo(&mut self, now: Time, age: Duration) {
-        if let Goods::Receipts(goods) = &mut self.goods {
-            goods.take_echo(now, age);
-        }
-        if self.unanswered > 0 && has_left_since(self.full_pass_at, now, age) {
-            (self.unanswered, self.answered_at) = (0, now);
-        }
-    }
-
-=======
->>>>>>> draft
     /// Returns whether it still lacks any receipt.
     pub fn stop_asking(&mut self) -> bool {
         (self.expires_at, self.ask_at) = (Time::default(), None);
@@ -492,59 +458,14 @@ impl Job {
                 (OVERHEAD_BYTES + each) * it.queries.count_ones() as usize
             }
         };
-<<<<<<< HEAD
-        // A host that is asked to testify has sent a receipt, so it has the sweep.
-        let sweep = if let Request::Witness(_) = request { &[][..] } else { &cx.sweep.bytes };
-        let is_bulk = self.unanswered <= 1 && matches!(self.goods, Goods::Receipts(_));
-        // The last few hosts have little time left, so only the budget thins their repeats.
-        let is_last = self.returned.contains(seat)
-            || (self.passes > 1 && self.wanted(cx).in_turn.len() <= TUNING.few_hosts);
-        let least = if is_last && !cx.budget.is_short(cx.now) { TUNING.copies } else { 1 };
-        // Chance loses few hosts twice in every copy. Copies do not help with an outage, a queue or a
-        // dead host, and a queue they make worse.
-        let is_mute = matches!(self.goods, Goods::Witnesses(_)) || self.is_silent(cx);
-        let is_third = is_mute && self.asked[1].contains(seat) && self.unanswered > 2;
-        let copies = if is_third { 1 } else { cx.budget.copies(cx.now, is_bulk).max(least) };
-        self.asked = [
-            self.asked[0] | Seats::only(seat),
-            self.asked[1] | (self.asked[0] & Seats::only(seat)),
-        ];
-        // Relays that take turns share the uplink.
-        let all = usize::from(copies) * usize::from(self.turn.of).clamp(1, MAX_PATHS);
-        cx.budget.spend(cx.now, all * (OVERHEAD_BYTES + sweep.len()), all * reply_bytes);
-        let stamp =
-            cx.budget.stamp(cx.now, if is_counted && self.passes == 1 { copies } else { 0 });
-||||||| 9816bd34
-        // A host that is asked to testify has sent a receipt, so it has the sweep.
-        let sweep = if let Request::Witness(_) = request { &[][..] } else { &cx.sweep.bytes };
-        let is_bulk = self.unanswered <= 1 && matches!(self.goods, Goods::Receipts(_));
-        // The last few hosts have little time left, so only the budget thins their repeats.
-        let is_last = self.passes > 1 && self.wanted(cx).in_turn.len() <= TUNING.few_hosts;
-        let least = if is_last && !cx.budget.is_short(cx.now) { TUNING.copies } else { 1 };
-        // Chance loses few hosts twice in every copy. Copies do not help with an outage, a queue or a
-        // dead host, and a queue they make worse.
-        let is_mute = matches!(self.goods, Goods::Witnesses(_)) || self.is_silent(cx);
-        let is_third = is_mute && self.asked[1].contains(seat) && self.unanswered > 2;
-        let copies = if is_third { 1 } else { cx.budget.copies(cx.now, is_bulk).max(least) };
-        self.asked = [
-            self.asked[0] | Seats::only(seat),
-            self.asked[1] | (self.asked[0] & Seats::only(seat)),
-        ];
-        // Relays that take turns share the uplink.
-        let all = usize::from(copies) * usize::from(self.turn.of).clamp(1, MAX_PATHS);
-        cx.budget.spend(cx.now, all * (OVERHEAD_BYTES + sweep.len()), all * reply_bytes);
-        let stamp =
-            cx.budget.stamp(cx.now, if is_counted && self.passes == 1 { copies } else { 0 });
-=======
         // A host that is asked for anything else has sent a receipt, so it has the sweep.
         let sweep = if let Goods::Receipts(_) = self.goods { &cx.sweep.bytes[..] } else { &[] };
         let (relays, all) = (usize::from(self.turn.of).clamp(1, MAX_PATHS), usize::from(copies));
         cx.budget.spend(cx.now, relays, all * (OVERHEAD_BYTES + sweep.len()), all * reply_bytes);
-        let stamp = stamp(cx.now, is_counted && self.passes.tries == 1);
+        let stamp = Stamp { is_counted: is_counted && self.passes.tries == 1, ..Stamp::at(cx.now) };
         if stamp.is_counted {
             cx.budget.loss.ask(cx.now, copies, cx.budget.round_trip() * 3 / 2);
         }
->>>>>>> draft
         let message =
             ToAgent::Ask { relay: cx.relay, sweep: cx.sweep.id(), stamp, copies, request };
         if let Some(contact) = link.contact {

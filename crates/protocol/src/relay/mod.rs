@@ -443,7 +443,6 @@ impl Relay {
         Some(())
     }
 
-<<<<<<< HEAD
     fn take_return(&mut self, now: Time, part: PartId, seat: u8) {
         for sweep in self.sweeps.iter_mut().chain(&mut self.listening).filter(|it| !it.is_doubted) {
             let jobs = sweep.jobs.iter_mut().filter(|job| job.part == part);
@@ -452,11 +451,6 @@ impl Relay {
         }
     }
 
-    /// A reply that is so late says nothing of the store's link, so its budget is not told.
-||||||| 9816bd34
-    /// A reply that is so late says nothing of the store's link, so its budget is not told.
-=======
->>>>>>> draft
     fn take_late(
         &mut self,
         now: Time,

@@ -51,13 +51,7 @@ pub struct Receipts {
     /// The hosts that have sent their own receipt, and those that have sent an aggregate.
     direct: Seats,
     collectors: Seats,
-<<<<<<< HEAD
     /// The hosts whose own receipt named no run. It may answer a request from before runs were to be named.
-||||||| 9816bd34
-    /// The hosts whose own receipt came before runs were to be named.
-=======
-    /// The hosts whose own receipt does not name its run.
->>>>>>> draft
     unnamed: Seats,
     /// The hosts in those aggregates.
     over_lan: Seats,

@@ -190,15 +190,9 @@ impl RelayedSweep {
         };
         let claim = |reply: &Reply| {
             let Content::Witnesses { query, report } = &reply.content else { return None };
-<<<<<<< HEAD
             self.signed.extent().is_none_or(|it| it.covers(report)).then_some(())?;
-            let digest = self.signed.query(*query)?.digest();
-||||||| 9816bd34
-            let digest = self.signed.query(*query)?.digest();
-=======
             (query.later.len() < WITNESSES_PER_REPORT).then_some(())?;
             let digest = query.try_map(|it| Some(self.signed.query(it)?.digest()))?;
->>>>>>> draft
             let text = report.signed_bytes(&digest, |it| view.agent_key(it))?;
             let claim = (view.relay_key(report.relay)?, text, report.signature);
             Some((fingerprint(query, report), claim))

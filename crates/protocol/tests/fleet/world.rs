@@ -12,7 +12,7 @@ use std::{
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tallyproof_protocol::{
-    Agent, Event, Late, MAX_DATAGRAM_BYTES, Node, Outbox, PathState, Prompt, Querier, Relay, Scope,
+    Agent, Event, Late, MAX_DATAGRAM_BYTES, Node, Outbox, PathState, Prompt, Querier, Relay,
     Subnet, SweepCache, Ticket, Time, Topology,
     wire::{Down, Frame, SignedSweep, is_on_uplink},
 };
@@ -60,8 +60,6 @@ pub struct World {
     pub replies: BTreeMap<Ticket, Option<Answer>>,
     /// By port, the segment that each agent is really on.
     pub segments: BTreeMap<usize, u32>,
-    /// The monitors' checks that await their replies.
-    checks: BTreeMap<Ticket, Prompt>,
     in_flight: BTreeMap<Time, Vec<(usize, usize, Vec<u8>)>>,
     term: u64,
     cache: SweepCache,
@@ -98,24 +96,9 @@ fn add_due(nodes: &[impl Node], first_port: usize, now: Time, due: &mut Vec<usiz
     }
 }
 
-<<<<<<< HEAD
 /// For an outcome that chance now and then spoils: `scene` must not panic on `first`, nor on
 /// at least `needed` of the `of` seeds that count up from it. It stops once enough have passed.
 /// If `needed` is less than `of`, a twin that is expected to fail demands every seed.
-||||||| 9816bd34
-/// For an outcome that chance now and then spoils: `scene` must not panic on at least `needed` of
-/// `of` seeds, which count up from `first`. It stops once enough have passed.
-=======
-/// Whether a check has too few new matches to need evidence. No other answer may lack it.
-fn is_quiet(prompt: &Prompt, evidence: &Evidence) -> bool {
-    let check = prompt.check.as_ref().unwrap();
-    let new = evidence.statement.hosts.matched.iter().filter(|&it| !check.known.contains(it));
-    new.count() < check.witnessed_from as usize
-}
-
-/// For an outcome that chance now and then spoils: `scene` must not panic on at least `needed` of
-/// `of` seeds, which count up from `first`. It stops once enough have passed.
->>>>>>> draft
 #[track_caller]
 pub fn on_most_seeds((needed, of): (u64, u64), first: u64, scene: impl Fn(u64) + RefUnwindSafe) {
     // `SEEDS=100` plays that many, and fails with the rate.
@@ -204,7 +187,6 @@ impl World {
             evidence: None,
             replies: BTreeMap::new(),
             segments: BTreeMap::new(),
-            checks: BTreeMap::new(),
             in_flight: BTreeMap::new(),
             term: 0,
             cache: SweepCache::default(),
@@ -249,7 +231,6 @@ impl World {
     pub fn restart_querier(&mut self, seed: u8) {
         let topology = Topology::new(&key(0), self.registry.clone(), None);
         self.querier = Querier::new(QuerierId(0), topology.into(), [seed; 32]);
-        self.checks.clear();
         self.term += 1;
         self.querier.set_term(self.term);
     }
@@ -364,20 +345,7 @@ impl World {
     }
 
     pub fn submit_prompt(&mut self, prompt: Prompt, budget: Duration) -> Option<Ticket> {
-        let check = prompt.check.is_some().then(|| prompt.clone());
-        let ticket = self.querier.put(self.now, self.now.micros / 1000, prompt, budget).ok()?;
-        self.checks.extend(check.map(|it| (ticket, it)));
-        Some(ticket)
-    }
-
-    /// Queues a check as a monitor does. It has news once `new` of its matches are not `known`.
-    pub fn submit_check(&mut self, expression: &str, known: Range<u32>, new: u32) -> Ticket {
-        let prompt = Prompt::from(expression).for_monitor(known.map(AgentId).collect(), new);
-        let scope = Scope::new(self.querier.topology(), expression).unwrap();
-        let (check, budget) = (prompt.clone(), Duration::from_secs(24));
-        let ticket = self.querier.ask_first(self.now, 0, (prompt, scope), budget).unwrap();
-        self.checks.insert(ticket, check);
-        ticket
+        self.querier.put(self.now, self.now.micros / 1000, prompt, budget).ok()
     }
 
     pub fn wait(&mut self, seconds: u64) {
@@ -427,22 +395,8 @@ impl World {
                 Event::Collected(ticket, collected) => {
                     let impostors = collected.warn_of_impostors();
                     let (mut answer, evidence) = collected.conclude();
-<<<<<<< HEAD
                     assert_eq!(evidence.verify(&self.registry).as_ref(), Ok(&answer));
                     answer.warn(impostors);
-||||||| 9816bd34
-                    assert_eq!(evidence.verify(&self.registry).as_ref(), Ok(&answer));
-                    answer.warnings.extend(impostors);
-=======
-                    let verified = evidence.verify(&self.registry);
-                    if self.checks.remove(&ticket).is_some_and(|it| is_quiet(&it, &evidence)) {
-                        assert_eq!((answer.evidence_version, answer.witnesses), (None, 0));
-                        assert!(verified.is_err());
-                    } else {
-                        assert_eq!(verified.as_ref(), Ok(&answer));
-                    }
-                    answer.warnings.extend(impostors);
->>>>>>> draft
                     assert!(self.replies.insert(ticket, Some(answer)).is_none());
                     self.evidence = Some(evidence);
                 }

@@ -1,21 +1,12 @@
 //! No relay is blamed for a store that it has just been given, or is about to lose, or that may not
 //! know its new address.
 //!
-<<<<<<< HEAD
 //! Hosts open the links to their relays, and may learn of a change only at their next check-in. A relay
 //! cannot change a store's relays, and its address is excused once a day. So a dropper cannot renew the wait.
-||||||| 9816bd34
-//! Hosts open the links to their relays, and may learn of a new one only at their next check-in.
-//! Only a change of the store's relays starts that wait, so a dropper cannot renew it.
-=======
-//! Hosts open the links to their relays, and may learn of a new one only at their next check-in.
-//! A change of the store's relays starts that wait. A relay's own new address does so only once in two
-//! days, so a dropper cannot renew it.
->>>>>>> draft
 
 use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 
-use tallyproof_registry::{NewLink, Registry, RelayId, StoreId};
+use tallyproof_registry::{Registry, RelayId, StoreId};
 
 use crate::{Time, crowd_delay};
 
@@ -45,7 +36,9 @@ pub struct PathChanges {
 impl PathChanges {
     pub fn since(registry: &Registry) -> Self {
         Self {
-            stores: registry.stores.iter().map(|it| it.relays.clone()).collect(),
+            stores: (0..registry.stores.len() as u32)
+                .map(|it| registry.paths_of(StoreId(it)))
+                .collect(),
             addresses: registry.relays.iter().map(|it| it.address).collect(),
             found: Vec::new(),
         }
@@ -56,9 +49,10 @@ impl PathChanges {
     pub fn add(&mut self, next: &Registry, age: Duration) {
         let Self { stores, addresses, found } = std::mem::replace(self, Self::since(next));
         self.found = found;
-        for (id, (before, store)) in (0..).map(StoreId).zip(stores.iter().zip(&next.stores)) {
-            let has_changed = |it: &&RelayId| before.contains(it) != store.relays.contains(it);
-            for &relay in before.iter().chain(&store.relays).filter(has_changed) {
+        for (id, before) in (0..next.stores.len() as u32).map(StoreId).zip(stores) {
+            let after = next.paths_of(id);
+            let has_changed = |it: &&RelayId| before.contains(it) != after.contains(it);
+            for &relay in before.iter().chain(&after).filter(has_changed) {
                 self.push(Change::Path(id, relay), next, age);
             }
         }
@@ -96,7 +90,6 @@ pub struct ChangedPaths {
 }
 
 impl ChangedPaths {
-<<<<<<< HEAD
     /// Returns the relays whose change of address is excused.
     pub fn note(&mut self, changes: PathChanges) -> Vec<RelayId> {
         let mut moved = Vec::new();
@@ -110,37 +103,6 @@ impl ChangedPaths {
                 moved.push(relay);
             }
             self.undated.extend((!wait.is_zero()).then_some((change, wait)));
-||||||| 9816bd34
-    /// Notes each store's relays that are in only one of the two versions. A new store's hosts are
-    /// told of its relays when they enrol, and to a querier that is starting every store is new.
-    pub fn note(&mut self, old: &Registry, new: &Registry) {
-        let period = Duration::from_secs(new.settings.check_in_s.into());
-        for (id, (earlier, store)) in (0..).map(StoreId).zip(old.stores.iter().zip(&new.stores)) {
-            let before = &earlier.relays;
-            let has_changed = |it: &&RelayId| before.contains(it) != store.relays.contains(it);
-            let changed = before.iter().chain(&store.relays).filter(has_changed);
-            let wait = period + LINKED_WITHIN + crowd_delay(store.seats);
-            self.undated.extend(changed.map(|&relay| ((id, relay), wait)));
-=======
-    /// Notes each store's relays that are in only one of the two versions, and the links that
-    /// the new one dates. Only those are known to a querier that is starting, to which every store is new.
-    pub fn note(&mut self, old: &Registry, new: &Registry) {
-        let period = Duration::from_secs(new.settings.check_in_s.into());
-        let wait =
-            |store: StoreId| period + LINKED_WITHIN + crowd_delay(new.stores[store.index()].seats);
-        let is_news =
-            |it: &&NewLink| it.store.index() >= old.stores.len() || !old.new_links.contains(it);
-        // Versions are Unix seconds, so the newest shows how much of a wait is surely over.
-        for &NewLink { store, relay, since } in new.new_links.iter().filter(is_news) {
-            let age = Duration::from_secs(new.version.saturating_sub(since).into());
-            self.undated.insert((store, relay), wait(store).saturating_sub(age));
-        }
-        for id in (0..old.stores.len().min(new.stores.len()) as u32).map(StoreId) {
-            let (before, after) = (old.paths_of(id), new.paths_of(id));
-            let has_changed = |it: &&RelayId| before.contains(it) != after.contains(it);
-            let changed = before.iter().chain(&after).filter(has_changed);
-            self.undated.extend(changed.map(|&relay| ((id, relay), wait(id))));
->>>>>>> draft
         }
         moved
     }

@@ -9,14 +9,8 @@ use std::{
     sync::Arc,
 };
 
-<<<<<<< HEAD
-use serde::{Deserialize, Deserializer, Serialize};
-||||||| 9816bd34
-use serde::{Deserialize, Serialize};
-=======
 use rustc_hash::{FxBuildHasher, FxHashSet};
-use serde::{Deserialize, Serialize};
->>>>>>> draft
+use serde::{Deserialize, Deserializer, Serialize};
 use tallyproof_question::Question;
 use tallyproof_registry::AgentId;
 use tallyproof_sketch::{

@@ -15,18 +15,12 @@ use tallyproof_sketch::Proof;
 use super::ChangedPaths;
 use crate::{
     Time,
-<<<<<<< HEAD
-    querier::{Topology, fleet_state::FleetState, pings::Pings, sweep::OpenSweep},
-||||||| 9816bd34
-    querier::{Topology, fleet_state::FleetState, sweep::OpenSweep},
-=======
     querier::{
         Topology,
         fleet_state::FleetState,
         pings::{Attendance, Pings},
         sweep::{CHECKED_HOSTS, OpenSweep},
     },
->>>>>>> draft
     wire::Route,
 };
 
@@ -106,18 +100,6 @@ impl Suspicion {
 }
 
 impl Droppers {
-<<<<<<< HEAD
-    /// Drops the suspicions that are old, or that witnesses in this sweep have disproved, or
-    /// that a late pong explains.
-    pub fn clear(&mut self, now: Time, sweep: &OpenSweep, pings: &Pings) {
-        let works = |it| sweep.reports.has_crossed(it) || pings.has_lagged(it, sweep.first_ping);
-        self.0.retain(|&relay, it| !works(relay) && now - it.updated_at < FORGOTTEN_AFTER);
-||||||| 9816bd34
-    /// Drops the suspicions that are old, or that witnesses in this sweep have disproved.
-    pub fn clear(&mut self, now: Time, sweep: &OpenSweep) {
-        let works = |relay: RelayId| sweep.reports.has_crossed(relay);
-        self.0.retain(|&relay, it| !works(relay) && now - it.updated_at < FORGOTTEN_AFTER);
-=======
     /// Whether a pong from this relay is needed for the next failure to get it, or one above it, named.
     pub fn awaits_pong(&self, relay: RelayId, pings: &Pings) -> bool {
         self.awaited.get(&relay).is_some_and(|&since| {
@@ -125,11 +107,11 @@ impl Droppers {
         })
     }
 
-    /// Drops the suspicions that are old, or that witnesses in this sweep have disproved.
-    pub fn clear(&mut self, now: Time, sweep: &OpenSweep) {
-        let works = |relay: RelayId| sweep.reports.has_crossed(relay);
+    /// Drops the suspicions that are old, or that witnesses in this sweep have disproved, or
+    /// that a late pong explains.
+    pub fn clear(&mut self, now: Time, sweep: &OpenSweep, pings: &Pings) {
+        let works = |it| sweep.reports.has_crossed(it) || pings.has_lagged(it, sweep.first_ping);
         self.suspicions.retain(|&relay, it| !works(relay) && now - it.updated_at < FORGOTTEN_AFTER);
->>>>>>> draft
     }
 
     /// Learns from a sweep that is over. A route that brought nothing counts against its highest
@@ -138,23 +120,15 @@ impl Droppers {
     pub fn update(
         &mut self,
         now: Time,
-        (sweep, pings): (&OpenSweep, &Pings),
+        sweep: &OpenSweep,
         quarantined: &BTreeMap<RelayId, Proof>,
         changed: &ChangedPaths,
         pings: &Pings,
     ) {
         let topology = &sweep.receipts.topology;
         let works = |relay: RelayId| sweep.reports.has_crossed(relay);
-<<<<<<< HEAD
         self.clear(now, sweep, pings);
-        let mut failed = BTreeSet::new();
-||||||| 9816bd34
-        self.clear(now, sweep);
-        let mut failed = BTreeSet::new();
-=======
-        self.clear(now, sweep);
         let mut failed = BTreeMap::<_, Vec<_>>::new();
->>>>>>> draft
         for (part, hosts) in sweep.witnessed() {
             let is_open = |route: &&Route| !route.iter().any(|it| quarantined.contains_key(it));
             let store = topology.parts[part].id.store;

@@ -57,9 +57,15 @@ impl Querier {
             // Relays will send its late receipts to the successor.
             sweep.is_cut_short |= !sweep.is_answered();
             for query in sweep.queries.iter_mut().filter(|it| !it.is_answered) {
-                self.earlier.remember_open(query, Vec::new(), &sweep.receipts);
+                self.earlier.remember_open(
+                    query,
+                    Vec::new(),
+                    (&sweep.receipts, sweep.unix_ms),
+                    &self.fleet.runs.doubted,
+                );
                 self.events.extend(query.request.callers.iter().map(|it| Event::Refused(it.0)));
             }
+            self.fleet.runs.note_strays(&mut sweep);
             self.closed.extend(sweep.close());
         }
     }

@@ -3,7 +3,6 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use tallyproof_sketch::AgentSet;
 
 use super::{
     Claim,
@@ -96,16 +95,11 @@ impl Testator {
         let (request, scope) = (&query.request, &query.request.scope);
         let parts = sweep.receipts.topology.parts.iter().enumerate();
         let narrowed = parts.filter(|&(at, part)| scope.could_match[at] != part.seats);
-        // A check is simply due again, so the successor needs neither its known matches nor its witnesses.
-        let (prompt, callers) = match request.prompt.check {
-            None => (request.prompt.clone(), &request.callers[..]),
-            Some(_) => (request.prompt.clone().for_monitor(AgentSet::default(), u32::MAX), &[][..]),
-        };
         let claimed = |(ticket, asked_ms): &_| Some((*self.claims.get(ticket)?, *asked_ms));
         OpenedQuery {
-            prompt,
+            prompt: request.prompt.clone(),
             rank_key: query.sketch.key,
-            callers: callers.iter().filter_map(claimed).collect(),
+            callers: request.callers.iter().filter_map(claimed).collect(),
             unix_ms: request.unix_ms,
             narrowed: narrowed
                 .map(|(at, _)| (at, scope.seats[at], scope.could_match[at]))
