@@ -13,17 +13,11 @@ use std::time::Duration;
 
 use tallyproof_sketch::Status;
 
-<<<<<<< HEAD
-use crate::{Time, tuning::TUNING};
+use crate::{Time, succession::TAKEN_OVER_AFTER, tuning::TUNING};
 
 /// A caller who allows this long is told of missing hosts. Relays can keep a sweep waiting, so with the
 /// usual time here they could have a caller refused who has only had to leave a frozen querier.
 const TIME_TO_BLAME: Duration = Duration::from_millis(2200);
-||||||| 9816bd34
-use crate::Time;
-=======
-use crate::{Time, succession::TAKEN_OVER_AFTER};
->>>>>>> draft
 
 /// Kept back from a forwarded question's time, for the reply to travel.
 pub const REPLY_TRAVEL: Duration = Duration::from_millis(100);
@@ -31,7 +25,7 @@ pub const REPLY_TRAVEL: Duration = Duration::from_millis(100);
 pub const TIME_TO_ASK_AGAIN: Duration = Duration::from_millis(1000);
 /// Enough for the second in line to take over.
 const SUCCESSOR_DUE: Duration = Duration::from_millis(800);
-const MOST_SWEEPERS_ASKED: usize = 4;
+const MOST_SWEEPERS_ASKED: usize = 3;
 
 /// One question, at the querier that took it. `Id` names queriers, `A` is an answer and `R` a refusal.
 ///
@@ -44,6 +38,7 @@ pub struct Forwarding<Id, A, R> {
     waits_until: Option<Time>,
     /// Whether some querier has refused it for now.
     was_busy: bool,
+    was_answered: bool,
     /// The best reply so far.
     reply: (Worth, Result<A, Refused<R>>),
 }
@@ -102,20 +97,12 @@ pub struct Circumstances {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Refused<R> {
     BySweeper(R),
-<<<<<<< HEAD
     /// It ended, froze or was cut off.
-    LeaderLost,
+    SweeperLost,
     /// It was in touch throughout, but did not reply in time.
-    LeaderLate,
-    /// It lacked hosts that another querier reaches.
-    LeaderOutdone,
+    SweeperLate,
     /// The fleet had too little time.
     OutOfTime,
-||||||| 9816bd34
-    LeaderLost,
-=======
-    SweeperLost,
->>>>>>> draft
 }
 
 /// Of a reply, from least to most.
@@ -136,10 +123,24 @@ struct Attempt<Id> {
     is_open: bool,
 }
 
+impl<Id> Attempt<Id> {
+    fn is_live(&self) -> bool {
+        self.is_open && self.replaced_at.is_none()
+    }
+}
+
 impl<Id: Copy + PartialEq, A, R> Forwarding<Id, A, R> {
     pub fn new(own: Id, times: Times) -> Self {
         let reply = (Worth::Refusal, Err(Refused::SweeperLost));
-        Self { own, times, attempts: Vec::new(), waits_until: None, was_busy: false, reply }
+        Self {
+            own,
+            times,
+            attempts: Vec::new(),
+            waits_until: None,
+            was_busy: false,
+            was_answered: false,
+            reply,
+        }
     }
 
     /// `reigning` is the sweeper, if one is in reach.
@@ -151,12 +152,12 @@ impl<Id: Copy + PartialEq, A, R> Forwarding<Id, A, R> {
         if let Some(until) = self.awaits_last_attempt(now, reigning) {
             return Step::WaitUntil(until);
         }
-        if !self.may_ask(now, lead.leader) {
+        if !self.may_ask(now, reigning) {
             let may_thaw = now < reply_by && self.attempts.iter().any(|it| it.is_open);
             return match self.reply.0 {
                 Worth::Refusal if may_thaw => Step::WaitUntil(reply_by),
-                Worth::Refusal if self.attempts.iter().all(|it| it.lost_at().is_none()) => {
-                    Step::Reply(Err(Refused::LeaderLate))
+                Worth::Refusal if self.attempts.iter().all(Attempt::is_live) => {
+                    Step::Reply(Err(Refused::SweeperLate))
                 }
                 _ => self.finish(),
             };
@@ -185,17 +186,7 @@ impl<Id: Copy + PartialEq, A, R> Forwarding<Id, A, R> {
         self.attempts[attempt].is_open = false;
         let (answer, worth) = match outcome {
             Outcome::Answered(answer, it) => (answer, self.judge(now, &self.attempts[attempt], it)),
-<<<<<<< HEAD
-            Outcome::CutShort(Some((answer, it))) => {
-                (answer, it.worth_if_cut_short().ok_or(Refused::LeaderOutdone))
-            }
-            Outcome::CutShort(None) | Outcome::Failed => return,
-||||||| 9816bd34
-            Outcome::CutShort(Some((answer, it))) => (answer, it.worth_if_cut_short()),
-            Outcome::CutShort(None) | Outcome::Failed => return,
-=======
             Outcome::Failed => return,
->>>>>>> draft
             Outcome::Busy(why) => {
                 self.was_busy = true;
                 return self.offer(Worth::Refusal, Err(Refused::BySweeper(why)));
@@ -204,28 +195,11 @@ impl<Id: Copy + PartialEq, A, R> Forwarding<Id, A, R> {
                 return self.offer(Worth::Stands, Err(Refused::BySweeper(why)));
             }
         };
-<<<<<<< HEAD
-        if !matches!(worth, Ok(Worth::Stands)) {
-            self.partial = Some(answer.clone());
-        }
+        self.was_answered = true;
         match worth {
             Ok(worth) => self.offer(worth, Ok(answer)),
             Err(why) => self.offer(Worth::Refusal, Err(why)),
         }
-||||||| 9816bd34
-        if worth != Worth::Stands {
-            self.partial = Some(answer.clone());
-        }
-        self.offer(
-            worth,
-            if worth == Worth::Refusal { Err(Refused::LeaderLost) } else { Ok(answer) },
-        );
-=======
-        self.offer(
-            worth,
-            if worth == Worth::Refusal { Err(Refused::SweeperLost) } else { Ok(answer) },
-        );
->>>>>>> draft
     }
 
     /// The first reply that stands is final. Of lesser ones that are worth the same, the later is kept.
@@ -235,29 +209,21 @@ impl<Id: Copy + PartialEq, A, R> Forwarding<Id, A, R> {
         }
     }
 
-<<<<<<< HEAD
     fn judge(
         &self,
         now: Time,
         attempt: &Attempt<Id>,
         answer: Circumstances,
     ) -> Result<Worth, Refused<R>> {
-        let ran_for = |silent_at: Time| (silent_at - attempt.began).saturating_sub(SILENCE_NOTICED);
-        let froze = attempt.silent_at.is_some_and(|at| ran_for(at) < answer.took);
-||||||| 9816bd34
-    fn judge(&self, now: Time, attempt: &Attempt<Id>, answer: Circumstances) -> Worth {
-        let ran_for = |silent_at: Time| (silent_at - attempt.began).saturating_sub(SILENCE_NOTICED);
-        let froze = attempt.silent_at.is_some_and(|at| ran_for(at) < answer.took);
-=======
-    fn judge(&self, now: Time, attempt: &Attempt<Id>, answer: Circumstances) -> Worth {
         let ran_for = |until: Time| (until - attempt.began).saturating_sub(TAKEN_OVER_AFTER);
         let froze = attempt.replaced_at.is_some_and(|at| ran_for(at) < answer.took);
->>>>>>> draft
         if froze || !answer.is_current {
-            return answer.worth_if_cut_short().ok_or(Refused::LeaderLost);
+            return answer.worth_if_cut_short().ok_or(Refused::SweeperLost);
         }
         let until = self.times.collect_until;
-        let had_under = |time| answer.was_interrupted || until - attempt.began < time;
+        // A sweep that was resumed is older than its attempt.
+        let had = (until - attempt.began).max(answer.took.saturating_sub(TAKEN_OVER_AFTER));
+        let had_under = |time| answer.was_interrupted || had < time;
         let began_late = attempt.began - self.times.asked_at > REPLY_TRAVEL;
         let fair_time = if began_late { TUNING.usual_time } else { TIME_TO_BLAME };
         let used_it_all = until - now < REPLY_TRAVEL * 3 / 2;
@@ -282,7 +248,7 @@ impl<Id: Copy + PartialEq, A, R> Forwarding<Id, A, R> {
             (_, None) => !is_here,
         };
         last.replaced_at = last.replaced_at.or(Some(now)).filter(|_| is_replaced);
-        (last.is_open && !is_replaced).then_some(())?;
+        last.is_live().then_some(())?;
         // A querier's own sweep always ends.
         if is_here {
             Some(reply_by.max(now + REPLY_TRAVEL))
@@ -291,27 +257,13 @@ impl<Id: Copy + PartialEq, A, R> Forwarding<Id, A, R> {
         }
     }
 
-    fn may_ask(&self, now: Time, leader: Option<Id>) -> bool {
+    fn may_ask(&self, now: Time, reigning: Option<Id>) -> bool {
         let Some(last) = self.attempts.last() else { return true };
-<<<<<<< HEAD
-        let needed = match self.partial {
-            Some(_) => TIME_TO_ASK_AGAIN,
-            None => TIME_TO_ASK_AGAIN.min(self.half_the_time()),
-        };
+        // A successor may have the answer ready, so it is asked however late.
+        let needed = if self.was_answered { TIME_TO_ASK_AGAIN } else { Duration::ZERO };
         let has_another = last.sweeper != Sweeper::Alone
-            || leader.is_some() && self.attempts.len() < MOST_LEADERS_ASKED;
-        has_another && !self.was_busy && now + needed <= self.times.collect_until
-||||||| 9816bd34
-        let needed = match self.partial {
-            Some(_) => TIME_TO_ASK_AGAIN,
-            None => TIME_TO_ASK_AGAIN.min(self.half_the_time()),
-        };
-        last.sweeper != Sweeper::Alone && !self.was_busy && now + needed <= self.times.collect_until
-=======
-        let has_answer = self.reply.0 > Worth::Refusal;
-        let needed = if has_answer { TIME_TO_ASK_AGAIN } else { Duration::ZERO };
-        last.sweeper != Sweeper::Alone && !self.was_busy && now + needed < self.times.collect_until
->>>>>>> draft
+            || reigning.is_some() && self.attempts.len() < MOST_SWEEPERS_ASKED;
+        has_another && !self.was_busy && now + needed < self.times.collect_until
     }
 
     fn finish(&mut self) -> Step<Id, A, R> {

@@ -7,14 +7,8 @@ use super::*;
 type Question = Forwarding<u8, (Status, usize), &'static str>;
 type Next = Step<u8, (Status, usize), &'static str>;
 
-<<<<<<< HEAD
-const LOST: Next = Step::Reply(Err(Refused::LeaderLost));
-const OUT_OF_TIME: Next = Step::Reply(Err(Refused::OutOfTime));
-||||||| 9816bd34
-const LOST: Next = Step::Reply(Err(Refused::LeaderLost));
-=======
 const LOST: Next = Step::Reply(Err(Refused::SweeperLost));
->>>>>>> draft
+const OUT_OF_TIME: Next = Step::Reply(Err(Refused::OutOfTime));
 
 fn at(ms: u64) -> Time {
     Duration::from_millis(ms).into()
@@ -59,16 +53,8 @@ fn asked_again_at(ms: u64) -> Question {
 #[test]
 fn a_sweeper_that_is_slow_or_busy_gets_no_rival() {
     let mut question = forwarded();
-<<<<<<< HEAD
-    assert_eq!(question.next(at(2900), led_by(1)), Step::WaitUntil(at(4750)));
-    assert_eq!(question.next(at(4750), led_by(1)), Step::Reply(Err(Refused::LeaderLate)));
-||||||| 9816bd34
-    assert_eq!(question.next(at(2900), led_by(1)), Step::WaitUntil(at(4750)));
-    assert_eq!(question.next(at(4750), led_by(1)), LOST);
-=======
     assert_eq!(question.next(at(2900), Some(1)), Step::WaitUntil(at(4750)));
-    assert_eq!(question.next(at(4750), Some(1)), LOST);
->>>>>>> draft
+    assert_eq!(question.next(at(4750), Some(1)), Step::Reply(Err(Refused::SweeperLate)));
     let mut question = forwarded();
     question.ended(at(10), 0, Outcome::Busy("full"));
     assert_eq!(question.next(at(10), Some(2)), Step::Reply(Err(Refused::BySweeper("full"))));
@@ -82,7 +68,7 @@ fn a_querier_sweeps_alone_if_it_has_no_sweeper_or_no_other_follows_one_that_fail
     assert_eq!(question.next(at(100), Some(1)), Step::WaitUntil(at(900)));
     assert_asks(question.next(at(900), Some(1)), Sweeper::Alone);
     answer(&mut question, 2000, 1, Circumstances { is_current: false, ..swept(Suspect, 900) });
-    assert_eq!(question.next(at(2000), Some(2)), Step::Reply(Ok((Suspect, 1))));
+    assert_eq!(question.next(at(2000), None), Step::Reply(Ok((Suspect, 1))));
 }
 
 #[test]
@@ -103,57 +89,9 @@ fn a_second_verified_does_not_replace_a_first_suspect_that_had_its_time() {
 #[test]
 fn a_sweeper_that_froze_in_mid_sweep_blames_no_host_for_that() {
     for status in [Verified, Suspect, Incomplete] {
-<<<<<<< HEAD
-        let cut_short = || Outcome::CutShort(Some(((status, 0), swept(status, 500))));
-        let mut question = forwarded();
-        question.ended(at(500), 0, cut_short());
-        let step = question.next(at(500), led_by(2));
-        assert!(matches!(step, Step::Ask { partial: Some(_), .. }), "{step:?}");
-        question.ended(at(510), 1, Outcome::Busy("full"));
-        let is_given = matches!(question.next(at(510), led_by(2)), Step::Reply(Ok(_)));
-        assert_eq!(is_given, status == Verified);
-
-        let mut question = forwarded();
-        question.ended(at(3500), 0, cut_short());
-        let expected = (status == Verified).then_some((status, 0)).ok_or(Refused::LeaderOutdone);
-        assert_eq!(question.next(at(3500), led_by(2)), Step::Reply(expected));
-    }
-}
-
-#[test]
-fn a_leader_that_froze_in_mid_sweep_blames_no_host_for_that() {
-    for status in [Verified, Suspect, Incomplete] {
-        let mut question = forwarded();
-        question.fell_silent(at(3200), 0);
-        assert_eq!(question.next(at(3200), led_by(2)), Step::WaitUntil(at(4750)));
-||||||| 9816bd34
-        let cut_short = || Outcome::CutShort(Some(((status, 0), swept(status, 500))));
-        let mut question = forwarded();
-        question.ended(at(500), 0, cut_short());
-        let step = question.next(at(500), led_by(2));
-        assert!(matches!(step, Step::Ask { partial: Some(_), .. }), "{step:?}");
-        question.ended(at(510), 1, Outcome::Busy("full"));
-        let is_given = matches!(question.next(at(510), led_by(2)), Step::Reply(Ok(_)));
-        assert_eq!(is_given, status == Verified);
-
-        let mut question = forwarded();
-        question.ended(at(3500), 0, cut_short());
-        let expected = if status == Verified { Step::Reply(Ok((status, 0))) } else { LOST };
-        assert_eq!(question.next(at(3500), led_by(2)), expected);
-    }
-}
-
-#[test]
-fn a_leader_that_froze_in_mid_sweep_blames_no_host_for_that() {
-    for status in [Verified, Suspect, Incomplete] {
-        let mut question = forwarded();
-        question.fell_silent(at(3200), 0);
-        assert_eq!(question.next(at(3200), led_by(2)), Step::WaitUntil(at(4750)));
-=======
         let mut question = asked_again_at(3200);
         question.ended(at(3300), 1, Outcome::Busy("too late"));
         assert_eq!(question.next(at(3300), Some(2)), Step::WaitUntil(at(4750)));
->>>>>>> draft
         answer(&mut question, 4000, 0, swept(status, 3900));
         let expected = if status == Verified { Step::Reply(Ok((status, 0))) } else { LOST };
         assert_eq!(question.next(at(4000), Some(2)), expected);
@@ -178,29 +116,13 @@ fn the_answer_that_a_sweeper_froze_with_is_given_even_if_the_next_falls_silent_t
     assert_eq!(question.next(at(4500), Some(3)), Step::Reply(Ok((Suspect, 0))));
 }
 
-<<<<<<< HEAD
-/// Whether a second attempt's answer is given, when the first leader is lost for good.
+/// Whether a second attempt's answer is given, when the first sweeper is lost for good.
 fn is_given(it: Circumstances, ended_ms: u64) -> bool {
     let began_ms = ended_ms - it.took.as_millis() as u64;
-||||||| 9816bd34
-/// Whether a second attempt's answer is given, when the first leader is lost for good.
-fn is_given(status: Status, began_ms: u64, ended_ms: u64) -> bool {
-=======
-/// Whether a second attempt's answer is given, when the first sweeper is lost for good.
-fn is_given(status: Status, began_ms: u64, ended_ms: u64) -> bool {
->>>>>>> draft
     let mut question = asked_again_at(began_ms);
     question.ended(at(began_ms), 0, Outcome::Failed);
-<<<<<<< HEAD
     answer(&mut question, ended_ms, 1, it);
-    question.next(at(ended_ms), led_by(2)) == Step::Reply(Ok((it.status, 1)))
-||||||| 9816bd34
-    answer(&mut question, ended_ms, 1, swept(status, ended_ms - began_ms));
-    question.next(at(ended_ms), led_by(2)) == Step::Reply(Ok((status, 1)))
-=======
-    answer(&mut question, ended_ms, 1, swept(status, ended_ms - began_ms));
-    question.next(at(ended_ms), Some(2)) == Step::Reply(Ok((status, 1)))
->>>>>>> draft
+    question.next(at(ended_ms), Some(2)) == Step::Reply(Ok((it.status, 1)))
 }
 
 #[test]
@@ -213,7 +135,6 @@ fn a_question_that_is_asked_again_too_late_blames_no_host_for_running_out_of_tim
     assert!(is_given(swept(Verified, 1900), 4000) && is_given(ran_out(Incomplete, 1900), 4000));
 }
 
-/// The answer is then held for a trial, until its time is up.
 #[test]
 fn an_outage_is_reported_by_a_late_second_try_if_the_hosts_have_had_their_time() {
     assert!(is_given(swept(Suspect, 1700), 4000));
@@ -224,66 +145,37 @@ fn a_sweep_that_runs_out_of_time_blames_hosts_only_if_it_had_the_usual_time() {
     for (ms, expected) in [(800, OUT_OF_TIME), (3900, Step::Reply(Ok((Suspect, 0))))] {
         let times = Times { asked_at: at(0), collect_until: at(ms), reply_by: at(ms + 150) };
         let mut question = Forwarding::new(0, times);
-        assert_asks(question.next(at(0), led_by(1)), Sweeper::Leader(1));
+        assert_asks(question.next(at(0), Some(1)), Sweeper::Reigning(1));
         answer(&mut question, ms, 0, ran_out(Suspect, ms));
-        assert_eq!(question.next(at(ms), led_by(1)), expected);
+        assert_eq!(question.next(at(ms), Some(1)), expected);
     }
 }
 
 #[test]
-fn a_querier_that_is_back_in_touch_after_sweeping_alone_asks_the_leader() {
-    let (mut question, none) = (new_question(), Lead { leader: None, successor_due: at(0) });
-    assert_asks(question.next(at(0), none), Sweeper::Alone);
+fn a_querier_that_is_back_in_touch_after_sweeping_alone_asks_the_sweeper() {
+    let mut question = new_question();
+    assert_asks(question.next(at(0), None), Sweeper::Alone);
     answer(&mut question, 2500, 0, Circumstances { is_current: false, ..swept(Suspect, 2200) });
-    assert_asks(question.next(at(2500), led_by(1)), Sweeper::Leader(1));
+    assert_asks(question.next(at(2500), Some(1)), Sweeper::Reigning(1));
 }
 
 #[test]
 fn a_querier_that_was_frozen_until_its_time_was_up_blames_no_host() {
     let mut question = forwarded();
-<<<<<<< HEAD
     answer(
         &mut question,
         3900,
         0,
         Circumstances { was_interrupted: true, ..ran_out(Suspect, 3900) },
     );
-    assert_eq!(question.next(at(3900), led_by(1)), OUT_OF_TIME);
+    assert_eq!(question.next(at(3900), Some(1)), OUT_OF_TIME);
 }
 
-/// The next leader needs 1.4 s to find that hosts are really down.
 #[test]
-// Known bug (misleading): journal/bugs/new-a-frozen-leaders-answer-is-thrown-away.md
-#[should_panic(expected = "the outage was not reported")]
-fn a_question_is_answered_even_if_its_leader_is_lost_for_good_late_in_an_outage() {
-    assert!(is_given(ran_out(Suspect, 1200), 4000), "the outage was not reported");
-}
-
-/// Relays that hid hosts from the first leader alone look just like a fault of its link.
-#[test]
-// Known bug (misleading): journal/bugs/r3-j15-successor-replaces-a-suspect.md
-#[should_panic(expected = "the first finding is gone")]
-fn what_a_leader_found_before_it_gave_way_is_not_replaced_by_a_verified_answer() {
-    let mut question = forwarded();
-    question.ended(at(2000), 0, Outcome::CutShort(Some(((Suspect, 0), swept(Suspect, 1500)))));
-    assert_asks(question.next(at(2000), led_by(2)), Sweeper::Leader(2));
-    answer(&mut question, 2500, 1, swept(Verified, 500));
-    let reply = question.next(at(2500), led_by(2));
-    assert_eq!(reply, Step::Reply(Ok((Suspect, 0))), "the first finding is gone");
-||||||| 9816bd34
-    answer(&mut question, 3900, 0, Circumstances { was_interrupted: true, ..swept(Suspect, 3900) });
-    assert_eq!(question.next(at(3900), led_by(1)), LOST);
-}
-
-/// The next leader needs 1.4 s to find that hosts are really down.
-#[test]
-#[should_panic(expected = "the outage was not reported")]
-fn a_question_is_answered_even_if_its_leader_is_lost_for_good_late_in_an_outage() {
-    assert!(is_given(Suspect, 2800, 4000), "the outage was not reported");
-=======
-    answer(&mut question, 3900, 0, Circumstances { was_interrupted: true, ..swept(Suspect, 3900) });
-    assert_eq!(question.next(at(4000), Some(1)), LOST);
->>>>>>> draft
+fn an_outage_is_reported_by_a_successor_that_resumed_the_sweep_late() {
+    let mut question = asked_again_at(2800);
+    answer(&mut question, 3950, 1, ran_out(Suspect, 3900));
+    assert_eq!(question.next(at(3950), Some(2)), Step::Reply(Ok((Suspect, 1))));
 }
 
 proptest! {
@@ -298,9 +190,9 @@ proptest! {
                 Step::Reply(_) => break,
                 Step::WaitUntil(until) => until,
                 Step::Ask { within, .. } => {
-                    let is_live = |it: &&Attempt<_>| it.is_open && it.replaced_at.is_none();
+                    let is_live = |it: &&Attempt<_>| it.is_live();
                     prop_assert_eq!(question.attempts.iter().filter(is_live).count(), 1);
-                    prop_assert!(question.attempts.len() <= 5 && now + within <= at(4000));
+                    prop_assert!(question.attempts.len() <= 4 && now + within <= at(4000));
                     continue;
                 }
             };
@@ -326,8 +218,8 @@ fn relays_that_keep_a_sweep_waiting_get_no_caller_refused_who_allows_half_of_the
     for (ms, expected) in [(2400, Step::Reply(Ok((Suspect, 0)))), (900, OUT_OF_TIME)] {
         let times = Times { asked_at: at(0), collect_until: at(ms), reply_by: at(ms + 400) };
         let mut question = Question::new(0, times);
-        assert_asks(question.next(at(0), led_by(1)), Sweeper::Leader(1));
+        assert_asks(question.next(at(0), Some(1)), Sweeper::Reigning(1));
         answer(&mut question, ms, 0, ran_out(Suspect, ms));
-        assert_eq!(question.next(at(ms), led_by(1)), expected);
+        assert_eq!(question.next(at(ms), Some(1)), expected);
     }
 }
