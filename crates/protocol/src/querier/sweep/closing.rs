@@ -218,7 +218,7 @@ impl OpenSweep {
                 && self.short.iter().any(|&it| now < self.hope_in(it, query))
         };
         (self.wait_for_receipts(now, query))
-            .or_else(|| self.direct.holds_up(query).then_some(WaitedFor::DirectPath))
+            .or_else(|| self.direct.holds_up(now, query).then_some(WaitedFor::DirectPath))
             .or_else(|| self.waits_for_witnesses(now, query).then_some(WaitedFor::Witnesses))
             .or_else(|| query.groups.as_ref()?.holds_up(now).then_some(WaitedFor::Values))
             .or_else(|| is_hoping().then_some(WaitedFor::SmallCount))
@@ -243,8 +243,7 @@ impl OpenSweep {
             None => {
                 let before = Time::from(now - self.tick.into());
                 let ran_out = self.waits_for(before, query);
-                let direct = self.direct.has_just_given_up(query).then_some(WaitedFor::DirectPath);
-                Some(ran_out.or(direct).or(self.wait_just_given_up(now, query)).unwrap_or_default())
+                Some(ran_out.or(self.wait_just_given_up(now, query)).unwrap_or_default())
             }
         }
     }
@@ -262,7 +261,7 @@ impl OpenSweep {
         let has_waited = self.wait_for_receipts(now, query).is_none()
             && (now >= query.last_moment || !self.waits_for_witnesses(now, query))
             && self.wait_before_blaming(now, query).is_none();
-        has_waited && self.direct.is_complete(query, &self.receipts)
+        has_waited && self.direct.is_complete(now, query, &self.receipts)
     }
 }
 

@@ -28,6 +28,7 @@ impl OpenSweep {
         if !std::mem::replace(&mut self.freezes.was_last_tick_late, is_late) && is_late {
             self.freezes.total += gap;
             self.usually_done_at = self.usually_done_at + gap;
+            self.direct.skip(gap);
             self.flows.iter_mut().for_each(|flow| flow.skip(gap));
         }
     }
