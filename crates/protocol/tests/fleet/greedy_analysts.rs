@@ -8,7 +8,7 @@ use rand::{
     rngs::SmallRng,
 };
 use tallyproof_protocol::{
-    Ticket,
+    Scope, Ticket,
     wire::{FromAgent, Kind},
 };
 use tallyproof_sketch::Status;
@@ -144,10 +144,12 @@ fn a_group_of_monitors_is_answered_however_full_the_queue_is() {
         let refused = (0..10_000).filter(|it| world.submit(&format!("n == -{it}")).is_none());
         assert_eq!(refused.take(600).count(), 600, "the queue has no bound");
         for question in (0..12).map(|it| format!("n == {it}")) {
-            checks.push(world.submit_check(&question, 0..0, 1));
+            let question =
+                ((&*question).into(), Scope::new(world.querier.topology(), &question).unwrap());
+            checks.push(world.querier.ask_first(world.now, 0, question, BUDGET));
         }
     });
-    checks.iter().for_each(|it| assert_exactly(world.replies[it].as_ref().unwrap(), 1));
+    checks.iter().for_each(|it| assert_exactly(world.replies[&it.unwrap()].as_ref().unwrap(), 1));
 }
 
 #[test]

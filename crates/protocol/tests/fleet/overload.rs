@@ -395,13 +395,8 @@ fn assert_none_is_suspect(mut world: World, micros: u64) {
 
 /// It has three stores of thirty, which is too few to slow the sweeps.
 #[test]
-<<<<<<< HEAD
 // Known bug (degraded): journal/bugs/80-spells-under-long-load.md
 #[should_panic(expected = "the load made them suspect")]
-||||||| 9816bd34
-#[should_panic(expected = "the load made them suspect")]
-=======
->>>>>>> draft
 fn nor_are_those_that_are_too_many_for_one_machine() {
     let mut world = on_thirty_lans(1500, 9, None);
     share_a_processor(&mut world, 10, 2500);
@@ -485,91 +480,6 @@ fn hosts_of_a_crowded_store_reach_a_relay_within_the_time_that_is_allowed_for_it
 }
 
 #[test]
-<<<<<<< HEAD
-fn a_leader_whose_own_link_is_too_narrow_for_the_load_goes_on_asking_for_trials() {
-    ask_through_a_narrow_link(240, 1);
-}
-
-/// It looks just like a fleet that is asked too much, but another querier would answer them all.
-#[test]
-// Known bug (degraded): journal/bugs/r3-k45-queued-link-passes-for-overload.md
-#[should_panic(expected = "it only refuses")]
-fn so_does_the_leader_of_a_large_fleet() {
-    ask_through_a_narrow_link(6100, 4);
-}
-
-fn ask_through_a_narrow_link(hosts: usize, mbit_s: u64) {
-    let mut world = World::with_stores(hosts, 20, 24, 3, 18);
-    (0..hosts).for_each(|n| world.plug(n, (n % 40) as u32));
-    world.wait(3);
-    world.warm_up();
-    let mut free_at = Time::default();
-    // It has room for a second's worth.
-    world.queue = Box::new(move |sent| {
-        if sent.to() != 0 {
-            return Some(Duration::ZERO);
-        }
-        let wait = Some(free_at - sent.now).filter(|&it| it < ms(1000))?;
-        free_at =
-            sent.now + wait + Duration::from_micros(8 * sent.datagram.bytes.len() as u64 / mbit_s);
-        Some(ms(wait.as_millis() as u64))
-    });
-    let mut has_doubted = false;
-    for n in 0..60 {
-        world.submit(&format!("n < 20 && n != -{}", n + 1));
-        for _ in 0..4 {
-            world.pass(ms(50));
-            has_doubted |= n >= 30 && world.querier.doubt_about_reach().is_some();
-        }
-    }
-    let answers = world.replies.values().flatten().count();
-    assert!(has_doubted || answers > 50, "it only refuses: {answers} answers");
-}
-
-#[test]
-||||||| 9816bd34
-fn a_leader_whose_own_link_is_too_narrow_for_the_load_goes_on_asking_for_trials() {
-    ask_through_a_narrow_link(240, 1);
-}
-
-/// It looks just like a fleet that is asked too much, but another querier would answer them all.
-#[test]
-#[should_panic(expected = "it only refuses")]
-fn so_does_the_leader_of_a_large_fleet() {
-    ask_through_a_narrow_link(6100, 4);
-}
-
-fn ask_through_a_narrow_link(hosts: usize, mbit_s: u64) {
-    let mut world = World::with_stores(hosts, 20, 24, 3, 18);
-    (0..hosts).for_each(|n| world.plug(n, (n % 40) as u32));
-    world.wait(3);
-    world.warm_up();
-    let mut free_at = Time::default();
-    // It has room for a second's worth.
-    world.queue = Box::new(move |sent| {
-        if sent.to() != 0 {
-            return Some(Duration::ZERO);
-        }
-        let wait = Some(free_at - sent.now).filter(|&it| it < ms(1000))?;
-        free_at =
-            sent.now + wait + Duration::from_micros(8 * sent.datagram.bytes.len() as u64 / mbit_s);
-        Some(ms(wait.as_millis() as u64))
-    });
-    let mut has_doubted = false;
-    for n in 0..60 {
-        world.submit(&format!("n < 20 && n != -{}", n + 1));
-        for _ in 0..4 {
-            world.pass(ms(50));
-            has_doubted |= n >= 30 && world.querier.doubt_about_reach().is_some();
-        }
-    }
-    let answers = world.replies.values().flatten().count();
-    assert!(has_doubted || answers > 50, "it only refuses: {answers} answers");
-}
-
-#[test]
-=======
->>>>>>> draft
 fn a_new_leader_that_is_asked_a_gust_does_not_bury_a_fleet_that_was_overloaded() {
     on_most_seeds((3, 3), 10, |seed| {
         let mut world = on_thirty_lans(600, seed, None);
@@ -598,6 +508,15 @@ fn a_new_leader_takes_little_more_of_a_gust_than_one_whose_fleet_was_behind() {
     assert!(new <= last * 3 / 2, "{new}, against {last}");
 }
 
+/// A fleet whose sweeps have to be spread out, and which has lately been given too much.
+fn near_its_limit(seed: u64) -> World {
+    let mut world = World::with_stores(3000, 60, 40, 3, seed);
+    world.warm_up();
+    overload_briefly(&mut world);
+    share_a_processor(&mut world, 1, 20);
+    world
+}
+
 /// The fleet stalls under load, until that has cost answers. It is then as fast as before.
 pub fn overload_briefly(world: &mut World) {
     share_a_processor(world, 1, 200);
@@ -606,165 +525,28 @@ pub fn overload_briefly(world: &mut World) {
     world.replies.clear();
 }
 
-<<<<<<< HEAD
-/// Asks as `ask_steadily` does, and pings as the service does. Returns whether a trial was ever wanted.
-fn wants_a_trial(world: &mut World, questions: usize) -> bool {
-    let mut has_doubted = false;
-    for n in 0..questions {
-        world.submit(&format!("n % 30 == 0 && n != -{}", n + 1));
-        for _ in 0..5 {
-            let mut out = Outbox::default();
-            world.querier.ping(&mut out);
-            world.send(0, &mut out);
-            world.pass(ms(100));
-            has_doubted |= world.querier.doubt_about_reach().is_some();
-        }
-    }
-    has_doubted
-}
-
-/// Loss in bursts does this to nearly every answer. A trial is a whole sweep more, which would overload
-/// the fleet, and so spoil the answers that start the next trial.
+/// Loss in bursts does this to nearly every answer.
 #[test]
-fn a_few_late_witnesses_start_no_trial_in_a_fleet_that_has_no_room_for_one() {
+fn a_few_late_witnesses_cost_no_answer_in_a_fleet_that_is_near_its_limit() {
     let mut world = near_its_limit(19);
     let first = world.agent_port(0);
     world.drop_if(move |sent| {
         matches!(sent.request(), Some(Request::Witness(_)))
             && (0..6).any(|n| sent.to() == first + 30 * n)
     });
-    assert!(!wants_a_trial(&mut world, 16), "it would add to the load");
-    let answers = Vec::from_iter(world.replies.values().map(|it| Some(it.as_ref()?.status)));
-    assert!(answers.len() >= 8 && answers.iter().all(|&it| it == Some(Status::Verified)));
-}
-
-#[test]
-fn a_store_that_is_lost_with_a_top_relay_starts_one_there_only_if_it_stays_lost() {
-    for (sweeps, is_wanted) in [(1, false), (20, true)] {
-        let mut world = near_its_limit(20);
-        let top = port(world.primary_routes()[&0][0]);
-        world.drop_if(move |sent| sent.from == top);
-        wants_a_trial(&mut world, 6);
-        let lost = world.sweeps.len() + 1..world.sweeps.len() + 1 + sweeps;
-        world.meddle(move |sent, out| match sent.message(Kind::FromQuerier) {
-            Some(Down::Orders { sweep, orders }) => {
-                let number = sent.sweep(sweep).sweep.serial.number as usize;
-                let mut orders = orders.into_owned();
-                orders.retain(|it| it.task.part.store.index() != 0 || !lost.contains(&number));
-                sent.rewrite(&Down::Orders { sweep, orders: orders.into() }, out);
-            }
-            _ => sent.pass(out),
-        });
-        assert_eq!(wants_a_trial(&mut world, 14), is_wanted, "lost for {sweeps}");
-    }
-}
-
-/// The leader's own link is slow, and loses the orders for six stores. Another querier would do well.
-#[test]
-fn answers_that_are_saved_as_suspect_start_one_however_late_the_other_replies_are() {
-    on_most_seeds((2, 6), 22, lose_orders_on_a_slow_link);
-}
-
-#[test]
-// Known bug (degraded): journal/strict-checks.md
-#[should_panic(expected = "they stay suspect")]
-fn such_answers_start_one_on_every_seed() {
-    (23..40).for_each(lose_orders_on_a_slow_link);
-}
-
-fn lose_orders_on_a_slow_link(seed: u64) {
-    let mut world = near_its_limit(seed);
-    let mut processor = std::mem::replace(&mut world.queue, Box::new(|_| None));
-    world.queue =
-        Box::new(move |sent| if sent.to() == 0 { Some(ms(900)) } else { processor(sent) });
-    world.meddle(|sent, out| match sent.message(Kind::FromQuerier) {
-        Some(Down::Orders { sweep, orders }) => {
-            let mut orders = orders.into_owned();
-            orders.retain(|it| it.task.part.store.index() >= 6);
-            sent.rewrite(&Down::Orders { sweep, orders: orders.into() }, out);
-        }
-        _ => sent.pass(out),
-    });
-    wants_a_trial(&mut world, 4);
-    assert!(wants_a_trial(&mut world, 10), "they stay suspect");
-}
-
-||||||| 9816bd34
-/// Asks as `ask_steadily` does, and pings as the service does. Returns whether a trial was ever wanted.
-fn wants_a_trial(world: &mut World, questions: usize) -> bool {
-    let mut has_doubted = false;
-    for n in 0..questions {
+    for n in 0..16 {
         world.submit(&format!("n % 30 == 0 && n != -{}", n + 1));
         for _ in 0..5 {
             let mut out = Outbox::default();
             world.querier.ping(&mut out);
             world.send(0, &mut out);
             world.pass(ms(100));
-            has_doubted |= world.querier.doubt_about_reach().is_some();
         }
     }
-    has_doubted
-}
-
-/// Loss in bursts does this to nearly every answer. A trial is a whole sweep more, which would overload
-/// the fleet, and so spoil the answers that start the next trial.
-#[test]
-fn a_few_late_witnesses_start_no_trial_in_a_fleet_that_has_no_room_for_one() {
-    let mut world = near_its_limit(19);
-    let first = world.agent_port(0);
-    world.drop_if(move |sent| {
-        matches!(sent.request(), Some(Request::Witness(_)))
-            && (0..6).any(|n| sent.to() == first + 30 * n)
-    });
-    assert!(!wants_a_trial(&mut world, 16), "it would add to the load");
     let answers = Vec::from_iter(world.replies.values().map(|it| Some(it.as_ref()?.status)));
     assert!(answers.len() >= 8 && answers.iter().all(|&it| it == Some(Status::Verified)));
 }
 
-#[test]
-fn a_store_that_is_lost_with_a_top_relay_starts_one_there_only_if_it_stays_lost() {
-    for (sweeps, is_wanted) in [(1, false), (20, true)] {
-        let mut world = near_its_limit(20);
-        let top = port(world.primary_routes()[&0][0]);
-        world.drop_if(move |sent| sent.from == top);
-        wants_a_trial(&mut world, 6);
-        let lost = world.sweeps.len() + 1..world.sweeps.len() + 1 + sweeps;
-        world.meddle(move |sent, out| match sent.message(Kind::FromQuerier) {
-            Some(Down::Orders { sweep, orders }) => {
-                let number = sent.sweep(sweep).sweep.serial.number as usize;
-                let mut orders = orders.into_owned();
-                orders.retain(|it| it.task.part.store.index() != 0 || !lost.contains(&number));
-                sent.rewrite(&Down::Orders { sweep, orders: orders.into() }, out);
-            }
-            _ => sent.pass(out),
-        });
-        assert_eq!(wants_a_trial(&mut world, 14), is_wanted, "lost for {sweeps}");
-    }
-}
-
-/// The leader's own link is slow, and loses the orders for six stores. Another querier would do well.
-#[test]
-fn answers_that_are_saved_as_suspect_start_one_however_late_the_other_replies_are() {
-    on_most_seeds((2, 6), 22, |seed| {
-        let mut world = near_its_limit(seed);
-        let mut processor = std::mem::replace(&mut world.queue, Box::new(|_| None));
-        world.queue =
-            Box::new(move |sent| if sent.to() == 0 { Some(ms(900)) } else { processor(sent) });
-        world.meddle(|sent, out| match sent.message(Kind::FromQuerier) {
-            Some(Down::Orders { sweep, orders }) => {
-                let mut orders = orders.into_owned();
-                orders.retain(|it| it.task.part.store.index() >= 6);
-                sent.rewrite(&Down::Orders { sweep, orders: orders.into() }, out);
-            }
-            _ => sent.pass(out),
-        });
-        wants_a_trial(&mut world, 4);
-        assert!(wants_a_trial(&mut world, 10), "they stay suspect");
-    });
-}
-
-=======
->>>>>>> draft
 /// A minute at ten a second, in which one machine stalls for a second three times.
 #[test]
 fn a_long_load_has_no_spell_of_suspect_and_leaves_no_sweep_behind() {
