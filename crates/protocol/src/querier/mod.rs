@@ -408,7 +408,6 @@ impl Querier {
         self.fleet.forgers.update(now, std::mem::take(&mut sweep.reports.forgeries));
         self.fleet.has_met_strangers |= sweep.reports.has_strangers;
         sweep.tick(now, &self.fleet, &mut self.rng, &self.cores, out);
-        self.paths.call_those_down(now, sweep, out);
         sweep.ask_directly(now, &mut self.paths, &mut self.rng, out);
         sweep.seek_texts(now, (&self.fleet, &mut self.paths), &mut self.rng, out);
         self.events.extend(sweep.reports.proofs[known..].iter().cloned().map(Event::Proven));
@@ -540,7 +539,6 @@ impl Querier {
             return Some(());
         }
         sweep.take(now, top, replies.into_owned());
-        self.fleet.pings.heard(top, now - sweep.started_at);
         Some(())
     }
 

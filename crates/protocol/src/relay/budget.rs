@@ -175,6 +175,94 @@ mod tests {
 
     use super::*;
 
+    const SAMPLES: usize = Estimate::SAMPLES;
+
+    fn host(n: usize) -> (PartId, u8) {
+        PartId::of(StoreId(0), n as _)
+    }
+
+    struct Link {
+        budget: Budget,
+        now: Time,
+    }
+
+    impl Link {
+        /// A link whose round trip with empty queues is known.
+        fn new(round_trip_ms: u64) -> Self {
+            let mut link = Self { budget: Budget::default(), now: Time::default() };
+            link.time(&[round_trip_ms; SAMPLES]);
+            link
+        }
+
+        /// Spends the budget.
+        fn busy(mut self) -> Self {
+            self.budget.spend(self.now, 1, TUNING.initial_budget as usize, 0);
+            self
+        }
+
+        /// Times one request after another. Returns the rate as a share of the initial one.
+        fn time(&mut self, round_trips_ms: &[u64]) -> f64 {
+            for (n, &it) in round_trips_ms.iter().enumerate() {
+                let stamp = Stamp::at(self.now);
+                self.now = self.now + Duration::from_millis(it);
+                self.budget.take_echo(self.now, host(n), stamp);
+            }
+            self.budget.bytes_per_s.get() / TUNING.initial_budget
+        }
+    }
+
+    #[test]
+    fn a_queue_lowers_the_rate_and_a_long_link_does_not() {
+        assert!(Link::new(50).busy().time(&[650; SAMPLES]) < 1.0);
+        assert_eq!(Link::new(650).time(&[650; 10 * SAMPLES]), 1.0);
+    }
+
+    #[test]
+    fn a_queue_that_the_relay_cannot_have_caused_leaves_it_the_initial_rate() {
+        assert_eq!(Link::new(50).time(&[650; 10 * SAMPLES]), 1.0);
+    }
+
+    #[test]
+    fn a_minority_of_false_echoes_moves_nothing_either_way() {
+        for lie in [0, 5000] {
+            let round_trips = [lie, 300, lie, 300, lie, 300, 300].repeat(10);
+            let mut link = Link::new(300);
+            assert_eq!((link.time(&round_trips), link.time(&[300; SAMPLES])), (1.0, 1.0));
+        }
+    }
+
+    #[test]
+    fn one_host_moves_nothing_however_many_echoes_it_sends() {
+        let mut link = Link::new(50).busy();
+        let stamp = Stamp::at(link.now);
+        link.now = link.now + Duration::from_millis(650);
+        (0..10 * SAMPLES).for_each(|_| link.budget.take_echo(link.now, host(99), stamp));
+        assert!(link.time(&[50; SAMPLES]) >= 1.0);
+    }
+
+    #[test]
+    fn the_replies_that_were_in_one_queue_cut_the_rate_once() {
+        let (mut link, once) = (Link::new(50).busy(), Link::new(50).busy().time(&[650; SAMPLES]));
+        let stamp = Stamp::at(link.now);
+        link.now = link.now + Duration::from_millis(650);
+        (0..10 * SAMPLES).for_each(|n| link.budget.take_echo(link.now, host(n), stamp));
+        assert_eq!(link.time(&[]), once);
+    }
+
+    #[test]
+    fn the_rate_rises_only_when_it_has_held_requests_back() {
+        let mut link = Link::new(50);
+        assert_eq!(link.time(&[50; SAMPLES]), 1.0);
+        link.budget.spend(link.now, 1, TUNING.initial_budget as usize, 0);
+        assert!(link.budget.ready_at(false) > link.now && link.budget.is_short(link.now));
+        assert!(link.time(&[50; SAMPLES]) > 1.0);
+    }
+
+    #[test]
+    fn no_queue_stops_a_store_from_being_asked() {
+        assert!(Link::new(1).time(&[3000; 100 * SAMPLES]) >= 0.16);
+    }
+
     /// Sends a burst of this many bytes for each round trip, and takes its replies. Returns the rate as a
     /// share of the initial one.
     fn rate_after(bytes: usize, round_trips_ms: &[u64]) -> f64 {
@@ -200,7 +288,7 @@ mod tests {
     }
 
     #[test]
-    fn no_queue_stops_a_store_from_being_asked() {
+    fn no_queue_stops_a_busy_store_from_being_asked() {
         assert!(rate_after(40_000, &[1, 900, 900, 900, 900, 900]) >= 0.16);
     }
 }

@@ -1,5 +1,5 @@
 //! Hostile relays and stolen agents follow plans that are drawn at random, against sweeps that hold
-//! plain questions, grouped ones and monitors' checks together.
+//! plain questions, grouped ones and monitors' together.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -12,7 +12,7 @@ use rand::{
     seq::{IndexedRandom, IteratorRandom, SliceRandom},
 };
 use tallyproof_protocol::{
-    Prompt, Ticket,
+    Prompt, Scope, Ticket,
     wire::{Aggregate, Content, FromAgent, Reply, Request},
 };
 use tallyproof_registry::{Bytes, RelayId};
@@ -161,7 +161,7 @@ impl Plan {
     }
 }
 
-/// A question or a check that the hosts below `matches` match.
+/// A question that the hosts below `matches` match.
 #[derive(Debug)]
 pub struct Asked {
     pub ticket: Ticket,
@@ -179,9 +179,13 @@ impl Asked {
         Some(Self { ticket, matches, groups })
     }
 
-    pub fn check(world: &mut World, rng: &mut StdRng) -> Self {
-        let (matches, known) = (rng.random_range(1..30), 0..rng.random_range(0..30));
-        let ticket = world.submit_check(&format!("n < {matches}"), known, rng.random_range(1..4));
+    /// It goes ahead of the queue.
+    fn monitor(world: &mut World, rng: &mut StdRng) -> Self {
+        let matches = rng.random_range(1..30);
+        let prompt = Prompt::from(&*format!("n < {matches}"));
+        let scope = Scope::new(world.querier.topology(), &prompt.expression).unwrap();
+        let (now, unix_ms) = (world.now, world.now.micros / 1000);
+        let ticket = world.querier.ask_first(now, unix_ms, (prompt, scope), BUDGET).unwrap();
         Self { ticket, matches, groups: None }
     }
 
@@ -215,7 +219,7 @@ pub fn assert_names_only(answer: &Answer, hostile: &BTreeSet<String>) {
 }
 
 fn submit_some(world: &mut World, rng: &mut StdRng) -> Vec<Asked> {
-    let mut asked = Vec::from_iter((0..rng.random_range(1..4)).map(|_| Asked::check(world, rng)));
+    let mut asked = Vec::from_iter((0..rng.random_range(1..4)).map(|_| Asked::monitor(world, rng)));
     asked.extend((0..rng.random_range(0..5)).filter_map(|_| Asked::question(world, rng)));
     asked
 }
@@ -253,7 +257,7 @@ fn no_plan_hides_a_match_changes_a_group_or_gets_an_honest_relay_named() {
 }
 
 #[test]
-fn nor_does_any_on_extra_paths() {
+fn no_plan_hides_a_match_or_gets_an_honest_relay_named_on_extra_paths() {
     let mut verified = 0;
     for (seed, (relays, layer)) in (0..).zip([(30, 0), (30, 1), (200, 1), (200, 2)]) {
         let mut world = watched(relays, seed);

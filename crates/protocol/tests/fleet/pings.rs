@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use tallyproof_protocol::{Outbox, Prompt, wire::Kind};
+use tallyproof_protocol::{
+    Outbox, Prompt,
+    wire::{Kind, Work},
+};
 use tallyproof_registry::RelayId;
 use tallyproof_sketch::Status;
 
@@ -211,6 +214,24 @@ fn dead_top_relays_cost_a_querier_that_has_never_swept_no_round_trip() {
         (2..10).map(first_wait).sum::<Duration>() / 8
     });
     assert!(with_dead < usual + ms(200), "{with_dead:?}, and {usual:?} is usual");
+}
+
+#[test]
+fn hosts_that_testified_in_a_query_that_was_cut_short_cannot_be_hidden_from_the_next_querier() {
+    let mut world = World::new(6000, 12, 3, 5);
+    world.drop_if(|sent| sent.orders().iter().any(|it| matches!(it.task.work, Work::Witnesses(_))));
+    let ticket = world.submit("n < 8").unwrap();
+    world.pass(ms(800));
+    assert!(world.replies.is_empty());
+    world.querier.cut_short(world.now);
+    world.tick();
+    assert_ne!(world.replies.remove(&ticket).flatten().unwrap().status, Status::Verified);
+
+    world.heal();
+    world.restart_querier(9);
+    world.querier.learn_matches(world.now.micros / 1000, &world.evidence.take().unwrap().statement);
+    world.unplug(|n| n < 8);
+    assert_eq!(world.ask("n < 8").status, Status::Suspect);
 }
 
 /// Suppose that the query that revealed these hosts was cut short and never saved, and that the

@@ -12,7 +12,10 @@ use tallyproof_protocol::{
 use tallyproof_registry::{QuerierEntry, QuerierId};
 use tallyproof_sketch::{Answer, AskOptions, Status};
 
-use crate::world::{BUDGET, World, assert_exactly, ms, on_every_seed, on_most_seeds, port};
+use crate::{
+    healing::in_layer,
+    world::{BUDGET, World, assert_exactly, ms, on_every_seed, on_most_seeds, port},
+};
 
 const CLAIM: Claim = Claim([7; 16]);
 /// From a sweeper's loss until its successor takes over.
@@ -358,4 +361,22 @@ fn neither_a_slow_fleet_nor_one_top_relay_makes_the_queriers_own_link_look_bad()
     world.drop_if(move |sent| sent.from == liar && sent.frame().kind == Kind::Pong);
     let reach = reach_under_load(&mut world);
     assert_eq!((reach.stores, reach.loss_percent), (12, 0));
+}
+
+#[test]
+fn a_few_top_relays_can_neither_fake_a_full_link_nor_hide_one() {
+    for is_full in [false, true] {
+        let mut world = World::new(240, 24, 3, 13);
+        let tops = in_layer(&world, 0);
+        let liars = Vec::from_iter(tops[..tops.len() / 3].iter().copied().map(port));
+        assert!(!liars.is_empty());
+        let mut rng = world.fork_rng();
+        // On a full link, the liars' pongs all get through. On a clear one, they send none.
+        world.drop_if(move |sent| match liars.contains(&sent.from) {
+            true => !is_full,
+            false => is_full && sent.to() == 0 && rng.random_bool(0.8),
+        });
+        let reach = reach_under_load(&mut world);
+        assert_eq!((reach.loss_percent > 50, reach.is_congested), (is_full, is_full), "{reach:?}");
+    }
 }

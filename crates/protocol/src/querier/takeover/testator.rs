@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use tallyproof_registry::RelayId;
 
 use super::{
     Claim,
@@ -200,6 +201,9 @@ impl Querier {
             .is_none_or(|it| it.has_room_for(frame.id))
             .then_some(())?;
         self.take_up(now, frame)?;
+        // Not in `take_up`, since a copy says nothing of the successor's own links.
+        let sweep = self.sweeps.iter().find(|it| it.signed.id() == id)?;
+        self.fleet.pings.heard(RelayId(frame.id), now - sweep.started_at);
         let original = self.takeover.testator.originals.get_mut(&id)?;
         *original.by_top_relay.entry(frame.id).or_default() += 1;
         original.record.replies.push((now - original.started_at, Bytes::copy_from_slice(datagram)));
