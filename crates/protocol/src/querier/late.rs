@@ -102,10 +102,8 @@ impl Listener {
     /// Relays ask only a few hosts of a store that is far behind. So if a few of a part come late and
     /// most do not, the rest may never have had the question.
     fn could_have_heard_all(&self, receipts: &Receipts, fleet: &FleetState) -> bool {
-        let has_held = |route: &Route| {
-            fleet.pings.has_stayed_in_reach(route[0], self.first_ping)
-                && route[1..].iter().all(|&it| fleet.pings.has_lasted(it, self.first_ping))
-        };
+        let has_held =
+            |route: &Route| route.iter().all(|&it| fleet.pings.has_lasted(it, self.first_ping));
         self.unheard.iter().all(|&(part, seats)| {
             let [heard, unheard] =
                 [Presence::Heard, Presence::Unheard].map(|it| receipts.seats(part, it));

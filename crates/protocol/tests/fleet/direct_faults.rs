@@ -342,3 +342,18 @@ fn a_hidden_host_that_is_back_with_others_is_counted_though_its_first_call_is_lo
     });
     assert_exactly(&world.ask("n < 3"), 3);
 }
+
+#[test]
+fn a_hidden_host_that_is_back_alone_is_counted_though_its_first_call_is_lost() {
+    let mut world = lossless_fleet(18);
+    world.unplug(|n| n < 1);
+    (0..2).for_each(|_| _ = world.ask("n < 0"));
+    world.wait(3);
+    world.heal();
+    hide(&mut world, |n| n < 1);
+    let (host, mut first_at) = (world.agent_port(0), None);
+    world.drop_if(move |it| {
+        is_direct(it) && it.to() == host && *first_at.get_or_insert(it.now) == it.now
+    });
+    assert_exactly(&world.ask("n < 1"), 1);
+}

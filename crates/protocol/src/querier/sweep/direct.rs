@@ -192,20 +192,6 @@ pub(super) fn link(
 }
 
 impl Asked {
-    /// Asks for these hosts' receipts too.
-    fn add(
-        &mut self,
-        now: Time,
-        (part, seats): (usize, Seats),
-        topology: &Topology,
-        paths: &Paths,
-    ) {
-        link(&mut self.links, (part, seats), topology, paths);
-        // A job makes its plan once.
-        self.receipts = Chore { seats: self.receipts.seats | seats, ..Chore::default() };
-        self.asked_at = now;
-    }
-
     /// Whether its hosts are enough to be worth the time that collectors take.
     fn has_many(&self) -> bool {
         self.receipts.seats.len() > 2 * TUNING.few_hosts
@@ -410,7 +396,10 @@ impl OpenSweep {
             }
             if !taken.is_empty() {
                 let asked = direct.part((part, &self.flows[part]), topology, paths);
-                asked.add(now, (part, taken), topology, paths);
+                link(&mut asked.links, (part, taken), topology, paths);
+                // A job makes its plan once.
+                asked.receipts = Chore { seats: asked.receipts.seats | taken, ..Chore::default() };
+                asked.asked_at = now;
                 let guesses = topology
                     .agents(part, taken)
                     .filter_map(|it| Some((it, paths.second_guess(it)?)));
@@ -468,18 +457,19 @@ impl OpenSweep {
             topology.parts_beside(part as usize).for_each(|it| self.direct.reachable[it] = None);
         }
         let part = part as usize;
+        let was_asked =
+            self.direct.asked.get(&part).is_some_and(|it| it.receipts.seats.contains(seat));
         match *reply {
             FromAgent::Text { .. } => {
                 return self.take_direct_text(now, (part, seat), reply, paths);
             }
             // It was only called. Its later replies would come in fewer copies, so this one must count.
-            FromAgent::Receipt { .. }
-                if self.receipts.presence(agent) == Some(Presence::Unheard) =>
-            {
-                let asked = self.direct.part((part, &self.flows[part]), &topology, paths);
-                if !asked.receipts.seats.contains(seat) {
-                    asked.add(now, (part, Seats::only(seat)), &topology, paths);
-                }
+            FromAgent::Receipt { receipt, .. } if !was_asked => {
+                (self.receipts.presence(agent) == Some(Presence::Unheard)).then_some(())?;
+                self.direct.part((part, &self.flows[part]), &topology, paths);
+                self.take_direct_receipts(now, part, &Aggregate::single(seat, receipt), fleet)?;
+                self.direct.asked.get_mut(&part)?.receipts.seats.insert(seat);
+                return Some(());
             }
             _ => {}
         }
@@ -543,9 +533,9 @@ impl OpenSweep {
         if now - self.started_at < TEACHES_FOR {
             let topology = &self.receipts.topology;
             topology.agents(part, new.seats).for_each(|it| fleet.expect(now, topology, it));
-            if asked.tried_at() < now {
+            if asked.tried_at().max(self.flows[part].late_at(TUNING.short_patience)) < now {
                 let flow = &mut self.flows[part];
-                flow.overdue |= new.seats;
+                flow.allow_for_slow_witnesses(now, new.seats);
                 fleet.note_slow(now, topology.parts[part].id, new.seats, flow.is_very_late(now));
             }
         }
