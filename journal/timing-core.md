@@ -1,10 +1,10 @@
-# A new timing core, which has yet to ship
+# The timing core
 
-**The new core wins most of the simulator's hard scenes, and is better on the uneven fleet at full size. It is slower on the uniform one, and some tests still fail.** So the old one stays for now. [The draft of 0.3.0](draft-of-0.3.0.md) has a later form of the new one, with its page of rules.
+**The new core wins most of the simulator's hard scenes, and is faster than the old one at full size. It misses every target for the wait, and still refuses many questions under bursts of loss.** The old core's last commit is `9816bd34`.
 
 ## The problem
 
-The old core has about 120 rules, and each fix added one. It refuses most questions while relays hide a fifth of a busy fleet, and keeps answers `suspect` while one machine or store is overloaded.
+The old core had about 120 rules, and each fix added one. It refused most questions while relays hid a fifth of a busy fleet, and kept answers `suspect` while one machine or store was overloaded.
 
 ## What was built
 
@@ -16,17 +16,20 @@ The rules fit one page. **The code is no shorter:** 5,003 lines against 4,954, o
 
 One fleet for the new core and four for the old, from seed 1000, so only large differences mean anything. The share is of questions that got the reply that the scene expects.
 
-| Scene | Old | New |
-|---|--:|--:|
-| `fifth/dropped` | 38% | 100% |
-| `fifth/like-overload` | 12% | 100% |
-| `load/fleet-grows-slow` | 22% | 82% |
-| `load/one-machine` | 2%, the rest `suspect` | 12%, the rest refused |
-| `load/one-store` | 2% | 33% |
-| `store/1000-without-lan` | 56% | 100% |
-| `store/far-out-1800` | 0% | 100% |
-| `late/first-700-large-uneven` | 100% | 92% |
-| `fleet/uniform-50`, median | 1.05 s at 40,000 hosts | 0.70 s at 20,000 |
+| Scene | Old | First draft | As it landed |
+|---|--:|--:|--:|
+| `fifth/dropped` | 38% | 100% | 100% |
+| `fifth/like-overload` | 12% | 100% | 97% |
+| `fifth/mixed-modes` | 20% | | 74% |
+| `load/fleet-grows-slow` | 22% | 82% | 58% |
+| `load/long` | 64% | | 99.7% |
+| `load/one-machine` | 2%, the rest `suspect` | 12% | 13%, most of the rest refused |
+| `load/one-store` | 2% | 33% | 41% |
+| `load/tenfold`, 5 s after it ends | 80% | | 100% |
+| `store/1000-without-lan` | 56% | 100% | 100% |
+| `store/far-out-1800` | 0% | 100% | 100% |
+| `store/far-cold-leader` | 31 of 32 | | 7 of 8 |
+| `late/first-700-large-uneven` | 48 of 48 | 92% | 143 of 144 |
 
 ## On real sockets
 
@@ -67,6 +70,36 @@ The likeliest cause is the path with no relay, for which most of the old core's 
 - **Growing wary once two stores had a slow host** was set off by hosts that return from a crash, and cost every answer 0.4 s.
 - **Backing off over a single route** left 13 hosts in reach unheard in 600 seeds, against 3. Without it, other seeds gave 3 against 4.
 
+## What traces of single sweeps found
+
+Each was found by printing which part an answer had waited for last. The figures are the simulator's unless they say otherwise, and each is of one seed.
+
+| Fault | Change | Gain |
+|---|---|---|
+| The direct path counted hosts that were long dead among a part's missing ones, so it took one new death for an outage, and asked 0.2 s later | It counts those that should be running | With 150,000 hosts, such parts were given up at 0.8 to 0.85 s, and the others at 0.63 s |
+| One absent host that came back late held its store open for another round trip | Only several do, or one in a closed store | It was behind the two slowest of 26 uneven answers |
+| A lone question waited up to 0.9 s for the last hosts of the one before | It waits for nine tenths | With the two rows above, the slowest of 30 fell from 3.18 to 2.74 s, and uplinks carried 14% more, since fewer questions shared a sweep |
+| Under bursts, chance alone made later flows seem 100 to 170 ms slower than the first, though computing was free. The pace fell to a fifteenth | The quartiles must differ by over a standard error. Two missed a real queue | On real sockets, the spread fell from 0.9 s to under 0.53 s |
+| A host that was 0.7 s late was missed whenever its first try was lost | The wary patience includes a retry | 96.9% to 99.3% heard, for up to 0.2 s more |
+| On 30 machines, the width fell from 64 to 6, though the cost was in the receipts | Queries that cost less than the hosts are never refused, and no sweep starts into a backlog | Not measured alone |
+| A wide sweep's witnesses held up the next, which was then wide too: 1.35 s apart, against 0.87 s | Only receipts hold it up | Not measured alone |
+
+**Doubling the pause between repeats** did not help under bursts. It saved 7% of the requests, and the median wait rose from 1.76 to 2.03 s. The repeats are mostly needed: at 36% lost round trips, the least is 47,000 requests for 100,000 hosts, and relays sent 58,000.
+Skipping the checks of unproven routes under load saved nothing that showed.
+
+## As it landed
+
+One run each of `91c0503f`, with 400,000 agents on 32 cores, churn, and every question different. [The uniform fleet](further-questions.md#before-and-after) was run in turn with `23f36eb5`, which is still 0.1 to 0.3 s faster there. No answer was wrong, and no relay was named.
+
+| Fleet, and questions a minute | Verified | Median, p99 | Target | Running hosts unheard, in 10,000 |
+|---|--:|--:|--:|--:|
+| Uneven, 50 | 33 of 33 | 2.35, 3.08 s | 1.8, 2.6 s | 0.01 |
+| Uneven, 600 | 300 of 300 | 3.06, 3.98 s | 2.2, 3.0 s | 0.02 |
+| Bursts of 200 ms, 600 | **113 of 200** | 4.03 s | 99% | 0.02 |
+
+I expected the uneven fleet at 600 to gain half a second once witnesses no longer held up the next sweep. Its median did not move, though its three refusals in 200 went.
+Nor has a gain been shown for keeping an agent's open sweeps out of its own structure, or for the lab's lazier alarms. The machines before and after differed by more than those could save.
+
 ## What is left
 
-Find what overflows under bursts, why answers wait for the direct path, and why prompt hosts are taken for slow. Seeds 9504668 and 10101648 fail. The whole scoreboard, and each rule's worth, have not been run.
+At 600 questions a minute, every fleet keeps 21 to 28 of the 32 cores busy, so the queue for a sweep is set by its CPU, and no rule can shorten it. Each rule's worth, when it alone is switched off, has not been measured.

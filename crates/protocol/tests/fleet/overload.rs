@@ -3,12 +3,13 @@
 use std::{cell::Cell, collections::BTreeSet, rc::Rc, time::Duration};
 
 use tallyproof_protocol::{
-    Outbox, Time,
+    Outbox, Reach, Time,
+    succession::{Fitness, Lead},
     wire::{Down, FromAgent, Kind, Order, Request, ToAgent, Work},
 };
 use tallyproof_sketch::{Answer, Status};
 
-use crate::world::{BUDGET, World, assert_exactly, ms, on_every_seed, on_most_seeds};
+use crate::world::{BUDGET, World, assert_exactly, ms, on_every_seed, on_most_seeds, port};
 
 /// Has one agent in `one_in` share a processor, which takes this long over each copy of a request
 /// and drops none. Returns when it will next be free.
@@ -525,6 +526,26 @@ pub fn overload_briefly(world: &mut World) {
     world.replies.clear();
 }
 
+/// Asks twice a second, and pings as the service does. Returns each reach that the querier has gauged.
+fn gauge_while_asking(world: &mut World, questions: usize) -> Vec<Reach> {
+    let gauge = |n: usize| {
+        if n.is_multiple_of(5) {
+            world.submit(&format!("n % 30 == 0 && n != -{}", n / 5 + 1));
+        }
+        let mut out = Outbox::default();
+        let reach = world.querier.gauge_reach(world.now, &mut out);
+        world.send(0, &mut out);
+        world.pass(ms(100));
+        reach
+    };
+    (0..5 * questions).map(gauge).collect()
+}
+
+fn lead(of: Reach, over: Reach) -> Lead {
+    let [of, over] = [of, over].map(|fleet| Fitness { fleet, ..Fitness::default() });
+    of.lead_over(over)
+}
+
 /// Loss in bursts does this to nearly every answer.
 #[test]
 fn a_few_late_witnesses_cost_no_answer_in_a_fleet_that_is_near_its_limit() {
@@ -534,17 +555,42 @@ fn a_few_late_witnesses_cost_no_answer_in_a_fleet_that_is_near_its_limit() {
         matches!(sent.request(), Some(Request::Witness(_)))
             && (0..6).any(|n| sent.to() == first + 30 * n)
     });
-    for n in 0..16 {
-        world.submit(&format!("n % 30 == 0 && n != -{}", n + 1));
-        for _ in 0..5 {
-            let mut out = Outbox::default();
-            world.querier.ping(&mut out);
-            world.send(0, &mut out);
-            world.pass(ms(100));
-        }
-    }
+    gauge_while_asking(&mut world, 16);
     let answers = Vec::from_iter(world.replies.values().map(|it| Some(it.as_ref()?.status)));
     assert!(answers.len() >= 8 && answers.iter().all(|&it| it == Some(Status::Verified)));
+}
+
+#[test]
+fn a_busy_sweeper_that_has_lost_a_top_relay_is_outdone_by_a_querier_that_has_not() {
+    let mut world = near_its_limit(20);
+    let sound = *gauge_while_asking(&mut world, 6).last().unwrap();
+    let top = port(world.primary_routes()[&0][0]);
+    world.drop_if(move |sent| sent.from == top);
+    gauge_while_asking(&mut world, 6);
+    assert!(gauge_while_asking(&mut world, 14).into_iter().all(|it| lead(sound, it) > Lead::None));
+}
+
+/// The sweeper's own link is slow, and loses the orders for six stores. Another querier would do well.
+#[test]
+fn a_sweeper_whose_own_slow_link_spoils_its_answers_is_outdone_by_a_wide_lead() {
+    on_most_seeds((6, 6), 22, |seed| {
+        let mut world = near_its_limit(seed);
+        let sound = *gauge_while_asking(&mut world, 4).last().unwrap();
+        let mut processor = std::mem::replace(&mut world.queue, Box::new(|_| None));
+        world.queue =
+            Box::new(move |sent| if sent.to() == 0 { Some(ms(900)) } else { processor(sent) });
+        world.meddle(|sent, out| match sent.message(Kind::FromQuerier) {
+            Some(Down::Orders { sweep, orders }) => {
+                let mut orders = orders.into_owned();
+                orders.retain(|it| it.task.part.store.index() >= 6);
+                sent.rewrite(&Down::Orders { sweep, orders: orders.into() }, out);
+            }
+            _ => sent.pass(out),
+        });
+        gauge_while_asking(&mut world, 4);
+        let gauged = gauge_while_asking(&mut world, 10);
+        assert!(gauged.into_iter().all(|it| lead(sound, it) == Lead::Wide), "they stay suspect");
+    });
 }
 
 /// A minute at ten a second, in which one machine stalls for a second three times.
