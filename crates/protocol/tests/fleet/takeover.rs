@@ -1,6 +1,7 @@
 //! A successor resumes the sweeps of a sweeper that is lost.
 
 mod attacks;
+mod doubts;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 

@@ -48,6 +48,7 @@ impl OpenSweep {
     pub fn rewind(&mut self, now: Time, own: QuerierId, opening: &Opening, gap: Duration) {
         (self.orders.takeovers, self.tick_at) = (opening.takeovers + 1, now);
         (self.orders.successor, self.company) = (Some(own), self.queries.len());
+        self.direct.skip(gap);
         for (query, opened) in self.queries.iter_mut().zip(&opening.queries) {
             (query.sketch.key, query.complement.key) = (opened.rank_key, opened.rank_key);
             query.takeovers = self.orders.takeovers;
