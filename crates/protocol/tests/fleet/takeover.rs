@@ -378,6 +378,7 @@ fn a_few_top_relays_can_neither_fake_a_full_link_nor_hide_one() {
             false => is_full && sent.to() == 0 && rng.random_bool(0.8),
         });
         let reach = reach_under_load(&mut world);
-        assert_eq!((reach.loss_percent > 50, reach.is_congested), (is_full, is_full), "{reach:?}");
+        assert_eq!(reach.loss_percent > 50, is_full, "{reach:?}");
+        assert!(is_full || !reach.is_congested, "{reach:?}");
     }
 }

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
+use tallyproof_protocol::wire::Request;
 use tallyproof_registry::AgentId;
 use tallyproof_sketch::{Answer, Status};
 
@@ -102,15 +103,22 @@ fn a_notice_that_the_successor_has_read_hides_no_match_among_its_copies() {
     assert_exactly(&pair.claimed_answer(), 1);
 }
 
-/// The first answer went with its sweeper, and nobody claims it.
+/// Nobody claims the first question, since its caller went with the sweeper.
 #[test]
 fn matches_that_testified_to_the_last_sweeper_cannot_be_hidden_from_a_new_question() {
-    for lost_after in [700, 1500, 3000] {
-        let mut pair = Pair::new(6000, lost_after);
-        pair.submit("n < 8");
-        pair.pass(lost_after);
-        pair.world.unplug(|n| n < 8);
-        pair.lose_the_sweeper();
-        assert_eq!(pair.world.ask("n < 8").status, Status::Suspect, "lost after {lost_after} ms");
+    let mut pair = Pair::new(6000, 3);
+    let first = pair.world.agent_port(0);
+    let asked = pair
+        .world
+        .tap(move |sent| matches!(sent.request()?, Request::Witness(_)).then(|| sent.to() - first));
+    pair.submit("n < 8");
+    let mut testified = BTreeSet::new();
+    while testified.range(..8).count() < 8 {
+        pair.pass(1);
+        testified.extend(asked.try_iter());
     }
+    pair.lose_the_sweeper();
+    pair.world.restart_relays();
+    pair.world.unplug(|n| n < 8);
+    assert_eq!(pair.world.ask("n < 8").status, Status::Suspect);
 }
