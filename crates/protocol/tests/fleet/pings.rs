@@ -76,6 +76,28 @@ fn a_querier_is_in_trouble_while_its_link_passes_pongs_and_few_replies() {
 }
 
 #[test]
+fn a_querier_is_in_trouble_well_before_it_gives_a_poor_answer() {
+    for (loses_receipts, dead_tops) in [(true, 0), (true, 1), (false, 0)] {
+        let mut world = World::new(1200, 12, 3, 6);
+        world.warm_up();
+        world.kill(&tops(&world)[..dead_tops]);
+        let first = world.agent_port(0);
+        world.drop_if(move |sent| match loses_receipts {
+            true => sent.from >= first && sent.from % 2 == 0,
+            false => sent.orders().iter().any(|it| matches!(it.task.work, Work::Witnesses(_))),
+        });
+        ping(&mut world);
+        assert_eq!(world.querier.troubled_spell(), None);
+        let mut in_trouble = 0;
+        let answer = world.ask_while("true", |world| {
+            in_trouble += u32::from(world.querier.troubled_spell().is_some());
+        });
+        assert!(answer.status == Status::Suspect && in_trouble > 300, "{in_trouble} ms");
+        assert!(world.querier.troubled_spell().is_some());
+    }
+}
+
+#[test]
 fn a_spell_of_trouble_ends_with_a_sound_sweep() {
     let mut world = World::new(1200, 12, 3, 6);
     world.warm_up();

@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tallyproof_protocol::{
     Claim, Copies, Outbox, Prompt, Querier, Reach, Ticket, Time,
-    succession::{Reign, Roles},
+    succession::{Fitness, Lead, Reign, Roles},
     wire::{Kind, Request},
 };
 use tallyproof_registry::{QuerierEntry, QuerierId};
@@ -312,19 +312,23 @@ fn a_successors_first_sweep_waits_for_no_host_that_its_forerunner_knew_to_be_dow
     assert!(pair.world.time("n < 30", 30) < usual + ms(100));
 }
 
+/// Pings once, and waits until the next is due.
+fn gauge(world: &mut World) -> Reach {
+    let mut out = Outbox::default();
+    let reach = world.querier.gauge_reach(world.now, &mut out);
+    world.send(0, &mut out);
+    world.pass(ms(100));
+    reach
+}
+
 /// How the querier gauges its reach after 4 s at five questions a second.
 fn reach_under_load(world: &mut World) -> Reach {
-    let gauge = |n: usize| {
+    (0..40_usize).fold(Reach::default(), |_, n| {
         if n.is_multiple_of(2) {
             world.submit(&format!("n < 20 && n != -{}", n + 1));
         }
-        let mut out = Outbox::default();
-        let reach = world.querier.gauge_reach(world.now, &mut out);
-        world.send(0, &mut out);
-        world.pass(ms(100));
-        reach
-    };
-    (0..40).map(gauge).fold(Reach::default(), |_, last| last)
+        gauge(world)
+    })
 }
 
 #[test]
@@ -381,4 +385,17 @@ fn a_few_top_relays_can_neither_fake_a_full_link_nor_hide_one() {
         assert_eq!(reach.loss_percent > 50, is_full, "{reach:?}");
         assert!(is_full || !reach.is_congested, "{reach:?}");
     }
+}
+
+#[test]
+fn a_querier_that_lacks_one_top_relay_is_outdone_within_a_second() {
+    let mut world = World::new(240, 24, 3, 14);
+    world.loss = 0.0;
+    let fitness_after_a_second = |world: &mut World| {
+        let fleet = (0..10).fold(Reach::default(), |_, _| gauge(world));
+        Fitness { fleet, ..Fitness::default() }
+    };
+    let sound = fitness_after_a_second(&mut world);
+    world.kill(&in_layer(&world, 0)[..1]);
+    assert!(sound.lead_over(fitness_after_a_second(&mut world)) > Lead::None);
 }
