@@ -165,7 +165,7 @@ fn an_answer_says_that_the_path_was_down_for_a_host_that_has_never_knocked() {
 }
 
 #[test]
-fn hosts_that_are_down_soon_get_only_one_request_in_a_sweep() {
+fn hosts_that_are_down_soon_get_only_two_calls_in_a_sweep() {
     let mut world = fleet(7);
     let first = world.agent_port(0);
     world.unplug(|n| n < 20);
@@ -178,8 +178,8 @@ fn hosts_that_are_down_soon_get_only_one_request_in_a_sweep() {
         world.wait(7);
         asks.try_iter().count().div_ceil(20 * (world.sweeps.len() - earlier))
     });
-    let copies = 3;
-    assert!(asked.iter().all(|&it| it > 0) && asked[2].max(asked[3]) <= copies, "{asked:?}");
+    let calls = 2;
+    assert!(asked.iter().all(|&it| it > 0) && asked[2].max(asked[3]) <= calls, "{asked:?}");
     world.heal();
     hide(&mut world, |n| n < 20);
     world.wait(200);

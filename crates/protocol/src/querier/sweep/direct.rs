@@ -84,6 +84,8 @@ struct Asked {
     receipts: Chore,
     witnesses: Chore,
     method: Method,
+    /// Whether its store has any, and its hosts are enough to be worth the time that they take.
+    has_collectors: bool,
     round_trip: Duration,
     /// When its latest hosts were first asked, and when any was last heard here.
     asked_at: Time,
@@ -168,6 +170,7 @@ impl Direct {
             receipts: Chore::default(),
             witnesses: Chore::default(),
             method: topology.method(part),
+            has_collectors: false,
             round_trip: round_trip((part, flow), topology, paths),
             asked_at: Time::default(),
             heard_at: Time::default(),
@@ -192,19 +195,14 @@ pub(super) fn link(
 }
 
 impl Asked {
-    /// Whether its hosts are enough to be worth the time that collectors take.
-    fn has_many(&self) -> bool {
-        self.receipts.seats.len() > 2 * TUNING.few_hosts
-    }
-
+    /// The hosts may have to do without their collectors, which take as long as the tries to fail.
     fn tried_at(&self) -> Time {
-        self.asked_at + self.round_trip + TRIES
+        self.asked_at + self.round_trip + TRIES * if self.has_collectors { 2 } else { 1 }
     }
 
-    /// Each reply shows that more may come, and many hosts may have to do without their collectors.
+    /// Each reply shows that more may come.
     fn waits_until(&self) -> Time {
-        let again = if self.has_many() { TRIES } else { Duration::ZERO };
-        (self.heard_at + self.round_trip + TRIES).max(self.tried_at() + again)
+        self.heard_at + self.round_trip + TRIES
     }
 }
 
@@ -254,7 +252,7 @@ impl OpenSweep {
         for (&part, asked) in asked {
             let id = topology.parts[part].id;
             let method = match asked.method {
-                Method::OverLan if !asked.has_many() => Method::Folded,
+                Method::OverLan if !asked.has_collectors => Method::Folded,
                 method => method,
             };
             let expected = asked.receipts.seats - receipts.seats(part, Presence::Heard);
@@ -400,6 +398,9 @@ impl OpenSweep {
                 // A job makes its plan once.
                 asked.receipts = Chore { seats: asked.receipts.seats | taken, ..Chore::default() };
                 asked.asked_at = now;
+                asked.has_collectors = asked.method == Method::OverLan
+                    && asked.receipts.seats.len() > 2 * TUNING.few_hosts
+                    && !only_just_fits(asked.round_trip + TRIES);
                 let guesses = topology
                     .agents(part, taken)
                     .filter_map(|it| Some((it, paths.second_guess(it)?)));
