@@ -10,7 +10,7 @@ Trials are gone: queriers now compare their pings all the time, and a successor 
 | `one_poor_answer_is_a_reason_for_a_trial_if_a_top_relay_is_out_of_reach`, `..._while_every_ping_is_answered`, `a_querier_doubts_its_reach_well_before_it_gives_a_poor_answer` | `a_querier_is_in_trouble_well_before_it_gives_a_poor_answer` |
 | `a_busy_querier_whose_link_narrows_doubts_its_reach_in_time_to_ask_again` | `takeover::a_link_that_is_too_narrow_for_the_load_shows_as_lost_pings` |
 | `a_top_relay_cannot_mask_a_full_link_with_copies_in_the_names_of_the_others` | Copies are no longer counted, and pongs are authenticated: `pongs_that_are_replayed_forged_or_meant_for_another_querier_count_for_nothing` |
-| `one_withheld_witness_is_a_reason_for_a_trial_only_if_a_top_relay_is_out_of_reach`, `a_small_store_that_is_lost_with_a_top_relay_begins_a_spell`, `it_is_a_reason_for_a_trial_while_the_store_is_still_sought`, `a_store_that_is_still_sought_counts_against_the_querier_only_with_a_lost_top_relay`, `a_top_relay_that_has_only_just_gone_out_of_reach_was_not_lost_throughout_a_trial` | One lost top relay now moves the sweeps, whatever any answer lacks. `takeover::a_querier_that_lacks_one_top_relay_is_outdone_within_a_second` |
+| `one_withheld_witness_is_a_reason_for_a_trial_only_if_a_top_relay_is_out_of_reach`, `a_small_store_that_is_lost_with_a_top_relay_begins_a_spell`, `it_is_a_reason_for_a_trial_while_the_store_is_still_sought`, `a_store_that_is_still_sought_counts_against_the_querier_only_with_a_lost_top_relay`, `a_top_relay_that_has_only_just_gone_out_of_reach_was_not_lost_throughout_a_trial` | One lost top relay now moves the sweeps, whatever any answer lacks. `takeover::a_lost_top_relay_shows_in_the_queriers_reach_within_a_second`, and the tests of `succession` |
 | `a_sweep_on_trial_soon_shows_whether_the_hosts_that_an_answer_lacked_are_back`, `a_trial_waits_for_no_dead_host` | None. They timed the trial itself |
 
 Elsewhere:

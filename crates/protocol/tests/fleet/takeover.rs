@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tallyproof_protocol::{
     Claim, Copies, Outbox, Prompt, Querier, Reach, Ticket, Time,
-    succession::{Fitness, Lead, Reign, Roles},
+    succession::{Reign, Roles},
     wire::{Kind, Request},
 };
 use tallyproof_registry::{QuerierEntry, QuerierId};
@@ -388,14 +388,13 @@ fn a_few_top_relays_can_neither_fake_a_full_link_nor_hide_one() {
 }
 
 #[test]
-fn a_querier_that_lacks_one_top_relay_is_outdone_within_a_second() {
+fn a_lost_top_relay_shows_in_the_queriers_reach_within_a_second() {
     let mut world = World::new(240, 24, 3, 14);
     world.loss = 0.0;
-    let fitness_after_a_second = |world: &mut World| {
-        let fleet = (0..10).fold(Reach::default(), |_, _| gauge(world));
-        Fitness { fleet, ..Fitness::default() }
-    };
-    let sound = fitness_after_a_second(&mut world);
-    world.kill(&in_layer(&world, 0)[..1]);
-    assert!(sound.lead_over(fitness_after_a_second(&mut world)) > Lead::None);
+    let tops = in_layer(&world, 0);
+    for dead in [0, 1] {
+        world.kill(&tops[..dead]);
+        let reach = (0..10).fold(Reach::default(), |_, _| gauge(&mut world));
+        assert_eq!(reach.top_relays, tops.len() - dead);
+    }
 }
