@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use tallyproof_protocol::{Outbox, Prompt, wire::Kind};
+use tallyproof_protocol::{
+    Outbox, Prompt,
+    wire::{Kind, Work},
+};
 use tallyproof_registry::RelayId;
 use tallyproof_sketch::Status;
 
@@ -70,6 +73,28 @@ fn a_querier_is_in_trouble_while_its_link_passes_pongs_and_few_replies() {
     world.heal();
     (0..4).for_each(|_| _ = world.ask("true"));
     assert_eq!(world.querier.troubled_spell(), None);
+}
+
+#[test]
+fn a_querier_is_in_trouble_well_before_it_gives_a_poor_answer() {
+    for (loses_receipts, dead_tops) in [(true, 0), (true, 1), (false, 0)] {
+        let mut world = World::new(1200, 12, 3, 6);
+        world.warm_up();
+        world.kill(&tops(&world)[..dead_tops]);
+        let first = world.agent_port(0);
+        world.drop_if(move |sent| match loses_receipts {
+            true => sent.from >= first && sent.from % 2 == 0,
+            false => sent.orders().iter().any(|it| matches!(it.task.work, Work::Witnesses(_))),
+        });
+        ping(&mut world);
+        assert_eq!(world.querier.troubled_spell(), None);
+        let mut in_trouble = 0;
+        let answer = world.ask_while("true", |world| {
+            in_trouble += u32::from(world.querier.troubled_spell().is_some());
+        });
+        assert!(answer.status == Status::Suspect && in_trouble > 300, "{in_trouble} ms");
+        assert!(world.querier.troubled_spell().is_some());
+    }
 }
 
 #[test]
@@ -211,6 +236,24 @@ fn dead_top_relays_cost_a_querier_that_has_never_swept_no_round_trip() {
         (2..10).map(first_wait).sum::<Duration>() / 8
     });
     assert!(with_dead < usual + ms(200), "{with_dead:?}, and {usual:?} is usual");
+}
+
+#[test]
+fn hosts_that_testified_in_a_query_that_was_cut_short_cannot_be_hidden_from_the_next_querier() {
+    let mut world = World::new(6000, 12, 3, 5);
+    world.drop_if(|sent| sent.orders().iter().any(|it| matches!(it.task.work, Work::Witnesses(_))));
+    let ticket = world.submit("n < 8").unwrap();
+    world.pass(ms(800));
+    assert!(world.replies.is_empty());
+    world.querier.cut_short(world.now);
+    world.tick();
+    assert_ne!(world.replies.remove(&ticket).flatten().unwrap().status, Status::Verified);
+
+    world.heal();
+    world.restart_querier(9);
+    world.querier.learn_matches(world.now.micros / 1000, &world.evidence.take().unwrap().statement);
+    world.unplug(|n| n < 8);
+    assert_eq!(world.ask("n < 8").status, Status::Suspect);
 }
 
 /// Suppose that the query that revealed these hosts was cut short and never saved, and that the
