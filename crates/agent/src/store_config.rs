@@ -15,7 +15,7 @@ use tallyproof_daemon::saver::Saver;
 use tallyproof_files as files;
 use tallyproof_net::Waker;
 use tallyproof_presence::{Period, Routine};
-use tallyproof_protocol::wire::VERSION;
+use tallyproof_protocol::wire::AGENT_VERSION;
 use tallyproof_protocol::{Agent, Leave};
 use tallyproof_registry::StoreConfig;
 use tallyproof_registry::{Credentials, SecretKey, Settings};
@@ -141,7 +141,7 @@ impl StoreConfigUpdater {
             self.reasons = Reasons { routine, unlinked, missed };
             self.keys.checking_in();
             let mut path = format!(
-                "/v1/card?have={have}&unlinked={unlinked}&routine={routine}&datagrams={VERSION}&{}",
+                "/v1/card?have={have}&unlinked={unlinked}&routine={routine}&datagrams={AGENT_VERSION}&{}",
                 own_build()
             );
             path += &notices.next_turn();

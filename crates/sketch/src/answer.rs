@@ -221,9 +221,9 @@ impl Answer {
         self.evidence_version < Some(Version::V4.into())
     }
 
-    /// Whether its groups were scaled up from a sample, as they could be before evidence version 5.
-    pub fn has_sampled_groups(&self) -> bool {
-        self.evidence_version < Some(Version::V5.into()) && self.groups_exact == Some(false)
+    /// Whether the answer is from before evidence version 5. If so, its groups come from its witnesses.
+    pub fn is_before_version_5(&self) -> bool {
+        self.evidence_version < Some(Version::V5.into())
     }
 
     /// Whether any number of hosts may match, since the registry may lack some.

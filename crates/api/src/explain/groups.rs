@@ -6,7 +6,7 @@ use super::reading::lists_only_some;
 use crate::figures::{floor_or_count, number, plural};
 
 pub fn are_groups_estimated(answer: &Answer) -> bool {
-    answer.is_before_version_4() && answer.groups_exact != Some(true) && lists_only_some(answer)
+    answer.is_before_version_5() && answer.groups_exact != Some(true) && lists_only_some(answer)
 }
 
 /// One group's count in a table.
@@ -30,7 +30,7 @@ pub fn about_groups(answer: &Answer) -> Option<String> {
         ),
         false => "Counted host by host.".into(),
     }];
-    if answer.status != Status::Verified || answer.has_no_upper_end() {
+    if answer.status != Status::Verified {
         remarks.push("Any of these may be low.".into());
     } else if groups.iter().any(|it| it.interval[0] < it.interval[1]) {
         let sure = if are_groups_estimated(answer) { "is 95% sure, and " } else { "" };
@@ -46,13 +46,6 @@ pub fn about_groups(answer: &Answer) -> Option<String> {
         let more = plural(others.values as u64, "more value");
         remarks.push(format!("Only the largest {} are listed, and not {more}.", groups.len()));
     }
-<<<<<<< HEAD
-    if groups.iter().any(|it| it.cut && it.digest.is_none()) {
-        remarks.push("A value with … was cut off, and stands for all that start so.".into());
-||||||| 9816bd34
-    if groups.iter().any(|it| it.cut) {
-        remarks.push("A value with … was cut off, and stands for all that start so.".into());
-=======
     if let Some(unnamed) = answer.unnamed_groups.filter(|&it| it > 0) {
         remarks.push(format!(
             "The text of {} was not fetched: there were too many, or no host sent it. Ask the hosts \
@@ -60,12 +53,8 @@ pub fn about_groups(answer: &Answer) -> Option<String> {
             plural(unnamed, "value")
         ));
     }
-    if groups.iter().any(|it| it.cut) {
-        remarks.push(match answer.is_before_version_4() {
-            true => "A value with … was cut off, and stands for all that start so.".into(),
-            false => "A value with … is longer than is shown, and was counted whole.".into(),
-        });
->>>>>>> draft
+    if answer.is_before_version_5() && groups.iter().any(|it| it.cut && it.digest.is_none()) {
+        remarks.push("A value with … was cut off, and stands for all that start so.".into());
     }
     if groups.iter().any(|it| it.cut && it.value.as_str().is_some_and(|it| it.starts_with('['))) {
         remarks.push(
@@ -75,7 +64,7 @@ pub fn about_groups(answer: &Answer) -> Option<String> {
     if groups.iter().any(|it| it.digest.is_some()) {
         remarks.push("The digits after # tell long values apart that start alike.".into());
     }
-    if groups.iter().any(|it| it.failed) {
+    if groups.iter().any(|it| it.failed && !it.too_old) {
         let or_list = if answer.lists.is_empty() { "" } else { ", or a list had yet to arrive" };
         remarks.push(format!(
             "Where it failed, a fact was missing, had a gap or was of the wrong type{or_list}."

@@ -49,17 +49,7 @@ pub fn verdict(answer: &Answer) -> Option<&'static str> {
                 (false, false) => "Yes, it matches",
             }
         }
-<<<<<<< HEAD
         _ if answer.has(Doubt::EmptyScope) && !answer.has(Doubt::NoMajority) => {
-||||||| 9816bd34
-        _ if answer.warnings.iter().any(|it| it == NO_HOST_IN_SCOPE)
-            && !answer.is_out_of_touch() =>
-        {
-=======
-        _ if answer.warnings.iter().any(|it| it == NO_HOST_IN_SCOPE)
-            && !answer.has_no_upper_end() =>
-        {
->>>>>>> draft
             "No enrolled host of this name could match"
         }
         _ if answer.failed_count > 0 => "The question failed on it, so it may match",

@@ -38,7 +38,7 @@ pub struct Explanation {
     figure: String,
     /// How many hosts may match, and how many are likely to.
     ranges: Vec<String>,
-    /// The most hosts that can match. Null if the answer's interval assumes chance, or has no upper end.
+    /// The most hosts that can match. Null if the answer's interval assumes chance.
     at_most: Option<u64>,
     /// Where the count lies if chance chose the hosts that were not heard. Null if the saved figure
     /// cannot be relied on even for that.
@@ -155,15 +155,7 @@ pub fn options_in(answer: &[u8]) -> String {
 
 #[cfg(test)]
 mod tests {
-<<<<<<< HEAD
     use tallyproof_sketch::{Doubt, NO_HOST_IN_SCOPE, Status};
-||||||| 9816bd34
-    use tallyproof_sketch::{NO_HOST_IN_SCOPE, OUT_OF_TOUCH, Status};
-=======
-    use tallyproof_sketch::{
-        NO_HOST_IN_SCOPE, NO_UPPER_END, OUT_OF_TOUCH, REGISTRY_INCOMPLETE, Status,
-    };
->>>>>>> draft
 
     use super::*;
 
@@ -234,32 +226,6 @@ mod tests {
         assert!(!headline(&answer).contains("no match"), "a host that it knows of may match too");
         assert!(account(&answer).starts_with("There may be hosts"));
         assert!(verdict(&answer).unwrap().ends_with("it may match"));
-    }
-
-    #[test]
-    fn a_registry_that_may_lack_hosts_rules_nothing_out_whatever_else_is_wrong() {
-        for (status, reason, unheard_count) in [
-            (Status::Incomplete, REGISTRY_INCOMPLETE, 0),
-            (Status::Incomplete, "time ran out", 0),
-            (Status::Suspect, "too many are unheard", 9),
-        ] {
-            let said = Explanation::of(&Answer {
-                evidence_version: Some(4),
-                expression: r#"host == "a" && (x)"#.into(),
-                status,
-                reason: Some(reason.into()),
-                count: Some(0),
-                interval: Some([0, NO_UPPER_END]),
-                unheard_count,
-                silent_share: unheard_count as f64 / 20.0,
-                warnings: vec![NO_HOST_IN_SCOPE.into()],
-                ..Answer::default()
-            });
-            assert_eq!((said.at_most, said.likely), (None, None));
-            assert!(said.ranges[0].contains("no upper bound"), "{reason}");
-            assert!(said.account.ends_with("does not know of."), "{}", said.account);
-            assert!(said.verdict.unwrap().ends_with("it may match"));
-        }
     }
 
     fn saved_answer(name: &str) -> Answer {

@@ -72,17 +72,16 @@ pub fn switched_off_share(answer: &Answer) -> f64 {
 }
 
 /// The interval, if it holds whoever chose the hosts that were not heard. That of an old answer with
-/// no `likely_interval` assumes chance. `None` too if it has no upper end.
+/// no `likely_interval` assumes chance.
 pub fn sure_interval(answer: &Answer) -> Option<[u64; 2]> {
-    let is_sure = answer.likely_interval.is_some() || !answer.is_before_version_4();
-    answer.interval.filter(|_| is_sure && !answer.has_no_upper_end())
+    answer.interval.filter(|_| answer.likely_interval.is_some() || !answer.is_before_version_4())
 }
 
 /// Where the count lies if chance chose the hosts that were not heard. `None` if the answer is
 /// suspect, so that chance did not, or if the saved figure took switched-off hosts for random ones.
 pub fn likely_interval(answer: &Answer) -> Option<[u64; 2]> {
     match answer.is_before_version_4() {
-        _ if answer.status == Status::Suspect || answer.has_no_upper_end() => None,
+        _ if answer.status == Status::Suspect => None,
         true => answer.likely_interval.or(answer.interval).filter(|_| answer.switched_off == 0),
         false => answer.likely_interval,
     }
@@ -145,9 +144,6 @@ impl fmt::Display for Total {
 
 /// How many hosts may match, and how many are likely to. A suspect answer's reason says that instead.
 pub fn ranges(answer: &Answer) -> Vec<String> {
-    if answer.has_no_upper_end() {
-        return vec!["There is no upper bound: any number of hosts may match.".into()];
-    }
     let words = |[low, high]: [u64; 2]| match low < high {
         true if high == ANY_NUMBER => Total::AtLeast(low).to_string(),
         true => format!("{} to {}", number(low), number(high)),

@@ -16,12 +16,7 @@ const USUAL_SILENCE: f64 = 0.1;
 
 pub const NO_ANSWER: &str = "No answer from the fleet";
 pub(super) const NO_MATCH_HEARD: &str = "No match among the hosts that could answer";
-<<<<<<< HEAD
 pub(super) const NONE_IS_ON: &str = "Nothing is known: none of the hosts that could match is on";
-||||||| 9816bd34
-=======
-const UNKNOWN_HOSTS: &str = "There may be hosts that this querier does not know of.";
->>>>>>> draft
 pub const UNPROVEN_RELAYS: &str = "A dead relay or a firewall can look the same.";
 pub const OUT_OF_DATE: &str = "This may be out of date, since no querier could confirm it. Too \
     few may be in touch with each other, or their leader may have just changed.";
@@ -155,22 +150,11 @@ fn lacking_stores(answer: &Answer) -> String {
 pub fn account(answer: &Answer) -> String {
     let ruled_out = answer.not_asked + answer.unheard_count + answer.switched_off + answer.dormant;
     match gaps(answer).join(", ") {
-        gaps if answer.has_no_upper_end() && gaps.is_empty() => UNKNOWN_HOSTS.into(),
-        gaps if answer.has_no_upper_end() => format!("Not in the count: {gaps}. {UNKNOWN_HOSTS}"),
         gaps if !gaps.is_empty() => format!("Not in the count: {gaps}."),
-<<<<<<< HEAD
         _ if answer.has(Doubt::NoMajority) || answer.has(Doubt::RegistryIncomplete) => {
             "There may be hosts that this querier does not know of.".into()
         }
         _ if ruled_out > 0 || !all_gaps(answer).is_empty() => {
-||||||| 9816bd34
-        _ if answer.is_out_of_touch() || answer.reason.as_deref() == Some(REGISTRY_INCOMPLETE) => {
-            "There may be hosts that this querier does not know of.".into()
-        }
-        _ if answer.not_asked > 0 || !all_gaps(answer).is_empty() => {
-=======
-        _ if answer.not_asked > 0 || !all_gaps(answer).is_empty() => {
->>>>>>> draft
             "Every host that could match was heard.".into()
         }
         _ if has_receipts(answer) => "Every registered host was heard.".into(),

@@ -2,38 +2,20 @@
 
 mod attacks;
 mod decoys;
+mod old_agents;
 
 use std::collections::BTreeSet;
 
 use serde_json::{Value, json};
-<<<<<<< HEAD
-use tallyproof_protocol::Prompt;
-use tallyproof_protocol::wire::{Content, FromAgent, Kind};
-use tallyproof_registry::Bytes;
-use tallyproof_sketch::{
-    Answer, AskOptions, GroupValue, ListVersion, MAX_GROUPS, Offence, Rejection, Verdict,
-};
-
-use crate::{
-    interception::report,
-    world::{World, assert_exactly, key},
-||||||| 9816bd34
-use tallyproof_protocol::wire::{Content, FromAgent, Kind};
-use tallyproof_sketch::{Answer, GroupValue, MAX_GROUPS, Offence, Rejection, Verdict};
-
-use crate::{
-    interception::report,
-    world::{World, assert_exactly, key},
-=======
 use tallyproof_protocol::{
     Prompt,
     wire::{FromAgent, Kind},
 };
+use tallyproof_registry::Bytes;
 use tallyproof_sketch::{
-    Answer, AskOptions, Fingerprint, Fingerprints, GroupValue, Grouping, MAX_GROUPS, Rejection,
-    Statement, Verdict,
+    Answer, AskOptions, Fingerprint, Fingerprints, GroupValue, Grouping, ListVersion, MAX_GROUPS,
+    Rejection, Statement, Verdict,
     values::{HostValue, Order, Paging, ValueCount},
->>>>>>> draft
 };
 
 use crate::{
@@ -117,11 +99,13 @@ fn the_answer_says_when_values_are_too_many_or_too_long() {
     assert_eq!((answer.groups.unwrap().len(), others.values), (MAX_GROUPS, 30));
     assert_eq!((others.count, others.interval), (30, [30, 30]));
 
-<<<<<<< HEAD
-    let answer = world.ask_by("n < 130", &format!("'{}' + string(n / 100)", "x".repeat(70)));
-    assert_eq!(counts(&answer), json!([["x".repeat(50), 100], ["x".repeat(50), 30]]));
+    let end = "(n < 100 ? '' : (n < 129 ? 'a' : 'b'))";
+    let by = format!("['{}'].map(x, x + x + x + x + {end})[0]", "x".repeat(256));
+    let (answer, start) = (world.ask_by("n < 130", &by), "x".repeat(1024));
+    assert_eq!(counts(&answer), json!([[start, 100], [start, 29], [start, 1]]));
     let groups = answer.groups.unwrap();
-    assert!(groups[0].cut && groups[0].digest != groups[1].digest);
+    assert!(groups[1].digest != groups[2].digest);
+    assert!(groups.iter().map(|it| it.cut).eq([false, true, true]));
 }
 
 #[test]
@@ -149,17 +133,6 @@ fn a_match_that_lacks_a_list_is_in_no_group_but_may_be_in_any() {
         [[4, 6], [2, 2]]
     );
     assert_eq!(answer.groups_exact, Some(false));
-||||||| 9816bd34
-    let answer = world.ask_by("n < 130", &format!("'{}' + host", "x".repeat(70)));
-    assert_eq!(counts(&answer), json!([["x".repeat(63), 130]]));
-    assert!(answer.groups.unwrap()[0].cut);
-=======
-    let end = "(n < 100 ? '' : (n < 129 ? 'a' : 'b'))";
-    let by = format!("['{}'].map(x, x + x + x + x + {end})[0]", "x".repeat(256));
-    let (answer, start) = (world.ask_by("n < 130", &by), "x".repeat(1024));
-    assert_eq!(counts(&answer), json!([[start, 100], [start, 29], [start, 1]]));
-    assert!(answer.groups.unwrap().iter().map(|it| it.cut).eq([false, true, true]));
->>>>>>> draft
 }
 
 #[test]
@@ -177,7 +150,7 @@ fn every_receipt_and_witness_of_a_question_is_one_size_and_no_value_shows() {
 
     world.ask_by("n < 20", "n < 5 ? 'secret-' + host : (n < 10 ? 1 : missing)");
     let (sizes, datagrams): (BTreeSet<_>, Vec<_>) = sent.try_iter().unzip();
-    assert_eq!(sizes, [None, Some(45), Some(106)].into());
+    assert_eq!(sizes, [None, Some(48), Some(106)].into());
     assert!(!datagrams.concat().windows(6).any(|text| text == b"secret"));
     let witnesses = world.evidence.unwrap().statement.witnesses;
     let decoys: Vec<_> = witnesses.iter().filter(|it| it.verdict != Verdict::Match).collect();

@@ -1,7 +1,7 @@
 //! A fleet is upgraded a node at a time.
 
 use serde::{Serialize, Serializer, ser::SerializeTuple};
-use tallyproof_protocol::wire::{Down, Frame, Kind, LinkKey, More, Up, VERSION, split_to_fit};
+use tallyproof_protocol::wire::{AGENT_VERSION, Down, Frame, Kind, LinkKey, More, Up, VERSION, split_to_fit};
 use tallyproof_sketch::Status;
 
 use crate::{
@@ -22,7 +22,7 @@ fn speak_another_version(world: &mut World, version: u8, ports: impl Fn(usize) -
 
 #[test]
 fn hosts_of_another_version_are_listed_as_unheard_and_never_counted() {
-    for version in [VERSION - 1, VERSION + 1] {
+    for version in [AGENT_VERSION - 1, AGENT_VERSION + 1] {
         let mut world = World::new(1200, 12, 3, 1);
         let others = world.agent_port(0)..world.agent_port(3);
         speak_another_version(&mut world, version, move |port| others.contains(&port));

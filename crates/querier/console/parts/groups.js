@@ -91,27 +91,6 @@ function summaryView({ sum, least, greatest, mean, percentiles }) {
   );
 }
 
-<<<<<<< HEAD
-export function label({ value, cut, digest, failed }) {
-  if (failed) return h("em", "failed");
-  return h("code", text({ value, cut, digest }));
-}
-
-/** A value is shown as JSON unless it is a string that starts with a letter or digit. */
-function text({ value, cut, digest }) {
-  if (cut) return digest ? `${value}… #${digest}` : `${value}…`;
-  return typeof value === "string" && /^[\p{L}\p{N}]/u.test(value) ? value : JSON.stringify(value);
-||||||| 9816bd34
-export function label({ value, cut, failed }) {
-  if (failed) return h("em", "failed");
-  return h("code", text({ value, cut }));
-}
-
-/** A value is shown as JSON unless it is a string that starts with a letter or digit. */
-function text({ value, cut }) {
-  if (cut) return `${value}…`;
-  return typeof value === "string" && /^[\p{L}\p{N}]/u.test(value) ? value : JSON.stringify(value);
-=======
 /** @type {(answer: object) => HTMLElement} */
 function valuesView(answer) {
   const load = async (order, after) => {
@@ -121,7 +100,6 @@ function valuesView(answer) {
   };
   const linkOf = (row) => narrowed(answer, row);
   return h("section.card", h("h2", "Every value"), valuesTable({ load, linkOf }));
->>>>>>> draft
 }
 
 function downloadGroups({ groups, other_groups: others, id, status }, estimated) {

@@ -13,6 +13,7 @@ const HOSTS_SHOWN = 3;
  * @property {boolean} [cut]
  * @property {string} [digest]
  * @property {boolean} [failed]
+ * @property {boolean} [too_old]
  * @property {boolean} [unnamed]
  */
 /** @typedef {Shown & {count: number, hosts: string[]}} Row */
@@ -77,10 +78,14 @@ export function valuesTable({ load, linkOf }) {
  * @returns {HTMLElement}
  */
 export function label(shown, href) {
-  const word = shown.failed ? "failed" : shown.unnamed && "unnamed";
+  const word = absence(shown);
   const name = word ? h("em", word) : h("code", text(shown));
   return href ? h("a", { href, title: "Narrow the question to these hosts" }, name) : name;
 }
+
+/** @type {(shown: Shown) => string | false | undefined} Why there is no value to show. */
+const absence = ({ too_old, failed, unnamed }) =>
+  (too_old && "agent too old") || (failed && "failed") || (unnamed && "unnamed");
 
 /**
  * A value is shown as JSON unless it is a string of one line, which starts with a letter or digit
@@ -89,9 +94,10 @@ export function label(shown, href) {
  * @param {Shown} shown
  * @returns {string}
  */
-export function text({ value, cut, digest, failed, unnamed }) {
-  if (failed || unnamed) return failed ? "(failed)" : "(unnamed)";
-  if (cut) return `${value}…${digest ? ` ${digest.slice(0, 8)}` : ""}`;
+export function text(shown) {
+  const { value, cut, digest } = shown;
+  if (absence(shown)) return `(${absence(shown)})`;
+  if (cut) return `${value}…${digest ? ` #${digest.slice(0, 12)}` : ""}`;
   const isPlain = typeof value === "string" && /^[\p{L}\p{N}].*(?<!\s)$/u.test(value);
   return isPlain ? value : JSON.stringify(value);
 }

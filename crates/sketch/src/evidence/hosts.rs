@@ -1,13 +1,18 @@
 //! The full lists of hosts in evidence, of which an answer may show only the first few.
 
-use std::collections::HashSet;
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 use tallyproof_registry::{AgentId, Registry};
 use utoipa::ToSchema;
 
 use super::{AnyEvidence, Rejection, Statement};
-use crate::{Cutoff, GroupedHosts};
+use crate::{Cutoff, GroupedHosts, values::Shown};
+
+pub type ValueOf = Arc<dyn Fn(AgentId) -> Option<Shown> + Send + Sync>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -115,6 +120,18 @@ impl HostLists {
     pub fn grouped(&self, registry: &Registry) -> Result<Option<GroupedHosts>, Rejection> {
         let AnyEvidence::Present(evidence) = &self.0 else { return Ok(None) };
         evidence.statement.grouped(registry)
+    }
+
+    /// Finds a match's value, if the question has groups. Before version 5, only a witness has one.
+    pub fn values(&self, registry: &Registry) -> Result<Option<ValueOf>, Rejection> {
+        if let Some(grouped) = self.grouped(registry)? {
+            return Ok(Some(Arc::new(move |agent| grouped.value_of(agent))));
+        }
+        let AnyEvidence::Present(evidence) = &self.0 else { return Ok(None) };
+        let signed: HashMap<_, _> =
+            evidence.statement.matches().filter_map(|it| Some((it.agent, it.value?))).collect();
+        let value_of: ValueOf = Arc::new(move |agent| Some(signed.get(&agent)?.shown()));
+        Ok(evidence.statement.group_by.is_some().then_some(value_of))
     }
 
     /// `None` if the evidence is of an earlier version, which kept no list for `state`.

@@ -22,7 +22,7 @@ pub use self::{
     checks::Rejection,
     extensions::Extensions,
     host_sets::{Absence, HostOutcome, HostSets},
-    hosts::{AgentList, HostList, HostLists, HostState},
+    hosts::{AgentList, HostList, HostLists, HostState, ValueOf},
     obstacle::Obstacle,
     shortfall::Shortfall,
     version::Version,

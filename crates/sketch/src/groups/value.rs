@@ -47,7 +47,7 @@ impl GroupValue {
     }
 
     /// Decodes the value. Text that is not valid JSON is a string, list or map that was truncated.
-    pub(super) fn shown(&self) -> Shown {
+    pub(crate) fn shown(&self) -> Shown {
         let (text, digest) = (&*self.json(), self.text().split_once(CUT).map(|it| it.1.to_owned()));
         if let (Ok(literal), None) = (serde_json::from_str::<Literal>(text), &digest) {
             return Shown { cut: literal.is_reserved(), ..literal.to_value().into() };

@@ -232,7 +232,7 @@ impl Shown {
             _ if self.too_old => "(agent too old)".into(),
             _ if self.failed => "(failed)".into(),
             _ if self.unnamed => "(unnamed)".into(),
-            (Value::String(text), Some(digest)) => format!("{text}… {digest:.8}"),
+            (Value::String(text), Some(digest)) => format!("{text}… #{digest:.12}"),
             (Value::String(text), _) if self.cut => format!("{text}…"),
             // Other strings are shown in quotes, so that none passes for "(failed)", or for the same
             // without its spaces.

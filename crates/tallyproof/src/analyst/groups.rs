@@ -80,7 +80,7 @@ pub fn chart(answer: &Answer, in_full: bool) -> Vec<String> {
         ]
     };
     let shown = &groups[..if in_full { groups.len() } else { groups.len().min(GROUPS_SHOWN) }];
-    let mut rows: Vec<_> = shown.iter().map(|it| row(label(it), it.count, it.interval)).collect();
+    let mut rows: Vec<_> = shown.iter().map(|it| row(it.label(), it.count, it.interval)).collect();
     let others = answer.other_groups.filter(|_| shown.len() == groups.len());
     rows.extend(others.map(|it| row("(all others)".into(), it.count, it.interval)));
 
@@ -103,37 +103,15 @@ pub fn chart(answer: &Answer, in_full: bool) -> Vec<String> {
     lines
 }
 
-<<<<<<< HEAD
-pub fn label(Group { value, cut, digest, failed, .. }: &Group) -> String {
-    match value {
-        _ if *failed => "(failed)".into(),
-        Value::String(text) if *cut => {
-            format!("{text}…{}", digest.as_ref().map(|it| format!(" #{it}")).unwrap_or_default())
-        }
-        // Other strings are shown in quotes, so that they cannot be mistaken for a label such as
-        // "(failed)".
-        Value::String(text) if text.starts_with(|c: char| c.is_alphanumeric()) => text.clone(),
-        other => other.to_string(),
-||||||| 9816bd34
-pub fn label(Group { value, cut, failed, .. }: &Group) -> String {
-    match value {
-        _ if *failed => "(failed)".into(),
-        Value::String(text) if *cut => format!("{text}…"),
-        // Other strings are shown in quotes, so that they cannot be mistaken for a label such as
-        // "(failed)".
-        Value::String(text) if text.starts_with(|c: char| c.is_alphanumeric()) => text.clone(),
-        other => other.to_string(),
-=======
 /// Empty unless the answer is verified, since otherwise the interval's upper end is unreliable.
-pub fn range(answer: &Answer, [low, high]: [u64; 2]) -> String {
-    match answer.status == Status::Verified && low < high && !answer.has_no_upper_end() {
+fn range(answer: &Answer, [low, high]: [u64; 2]) -> String {
+    match answer.status == Status::Verified && low < high {
         true => format!("{} to {}", number(low), number(high)),
         false => String::new(),
->>>>>>> draft
     }
 }
 
-pub fn summary(it: &GroupsSummary) -> [String; 2] {
+fn summary(it: &GroupsSummary) -> [String; 2] {
     let GroupsSummary { sum, least, greatest, mean, percentiles, .. } = it;
     let mean = serde_json::Value::from(format!("{mean:.5e}").parse().unwrap_or(*mean));
     let percentiles =
@@ -142,8 +120,4 @@ pub fn summary(it: &GroupsSummary) -> [String; 2] {
         format!("  sum {sum}, least {least}, greatest {greatest}, mean {mean}"),
         format!("  {}", percentiles.join(", ")),
     ]
-}
-
-pub fn label(group: &Group) -> String {
-    group.label()
 }

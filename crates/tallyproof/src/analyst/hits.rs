@@ -4,6 +4,7 @@ use anyhow::Result;
 use serde::Deserialize;
 use serde_json::{Deserializer, Value};
 use tallyproof_api::client::Client;
+use tallyproof_api::explain;
 use tallyproof_api::figures::number;
 use tallyproof_sketch::{Answer, values::Shown};
 
@@ -29,41 +30,27 @@ pub fn are_in(answer: &Answer) -> bool {
 #[derive(Deserialize)]
 struct Row {
     host: String,
+    /// In an answer whose groups were sampled, only the hosts that signed have one.
     #[serde(flatten)]
-    value: Shown,
+    value: Option<Shown>,
 }
 
 /// Each match, with its entries.
 pub fn by_host(answer: &Answer, client: &Client, in_full: bool) -> Result<Vec<String>> {
-<<<<<<< HEAD
-    let reply = client.get(&format!("/v1/queries/{}/evidence", answer.id))?.success()?;
-    let Evidence { statement, .. } = Evidence::from_json(&reply.body)?;
-    let mut hosts = Vec::from_iter(
-        statement
-            .matches()
-            .map(|it| (&it.host, entries(&it.value.map(|it| it.json()).unwrap_or_default()))),
-    );
-    hosts.sort_unstable();
-||||||| 9816bd34
-    let reply = client.get(&format!("/v1/queries/{}/evidence", answer.id))?.success()?;
-    let Evidence { statement, .. } = Evidence::from_json(&reply.body)?;
-    let mut hosts = Vec::from_iter(
-        statement.matches().map(|it| (&it.host, entries(&serde_json::json!(it.value)))),
-    );
-    hosts.sort_unstable();
-=======
     let path = format!("/v1/queries/{}/export?format=jsonl&state=matched", answer.id);
     let reply = client.get(&path)?.success()?;
-    let rows = Deserializer::from_slice(&reply.body).into_iter::<Row>();
-    let mut hosts =
-        rows.map(|it| it.map(|it| (it.host, entries(&it.value)))).collect::<Result<Vec<_>, _>>()?;
->>>>>>> draft
+    let rows: Vec<Row> = Deserializer::from_slice(&reply.body).into_iter().collect::<Result<_, _>>()?;
+    let mut hosts = Vec::from_iter(rows.into_iter().filter_map(|it| Some((it.host, entries(&it.value?)))));
     let more =
         hosts.split_off(if in_full { hosts.len() } else { hosts.len().min(HOSTS_SHOWN) }).len();
     let row = |(host, entries): &(String, String)| {
         [(PLAIN, format!("  {}", harmless(host))), (PLAIN, entries.clone())]
     };
-    let mut lines = vec![String::new(), paint(BOLD, "Hosts and their entries")];
+    let title = match explain::are_groups_estimated(answer) {
+        true => "Hosts that signed, and their entries",
+        false => "Hosts and their entries",
+    };
+    let mut lines = vec![String::new(), paint(BOLD, title)];
     lines.extend(table(&Vec::from_iter(hosts.iter().map(row))));
     lines.extend(
         (more > 0)
@@ -73,26 +60,11 @@ pub fn by_host(answer: &Answer, client: &Client, in_full: bool) -> Result<Vec<St
     Ok(lines)
 }
 
-<<<<<<< HEAD
-/// A witness has the start of a JSON list, as text.
-fn entries(json: &str) -> String {
-    match serde_json::from_str::<Vec<String>>(json) {
-        Ok(all) => all.join(", "),
-        Err(_) if json.is_empty() => "(failed, as it does while a list is on its way)".into(),
-        Err(_) => json.trim_matches(['[', '"', ',']).replace("\",\"", ", ") + "…",
-||||||| 9816bd34
-/// A witness has the start of a JSON list, as text.
-fn entries(value: &serde_json::Value) -> String {
-    let json = value.as_str().unwrap_or_default();
-    match serde_json::from_str::<Vec<String>>(json) {
-        Ok(all) => all.join(", "),
-        Err(_) => json.trim_matches(['[', '"', ',']).replace("\",\"", ", ") + "…",
-=======
 fn entries(shown: &Shown) -> String {
     match &shown.value {
         Value::Array(all) => Vec::from_iter(all.iter().filter_map(Value::as_str)).join(", "),
         Value::String(start) => start.trim_matches(['[', '"', ',']).replace("\",\"", ", ") + "…",
+        _ if shown.failed && !shown.too_old => "(failed, as it does while a list is on its way)".into(),
         _ => shown.label(),
->>>>>>> draft
     }
 }

@@ -5,11 +5,12 @@ use std::collections::BTreeSet;
 use serde_json::json;
 use tallyproof_protocol::wire::{Aggregate, Content, FromAgent, Kind, Request};
 use tallyproof_registry::{AgentId, Bytes, RelayId};
-use tallyproof_sketch::{Receipt, ReceiptKey, Status, Verdict, values::HostValue};
+use tallyproof_sketch::{Offence, Receipt, ReceiptKey, Seal, Status, Verdict, values::HostValue};
 
 use crate::{
     direct::{fleet, hide, is_direct},
     groups::{counts, rarest},
+    interception::report,
     world::{World, key},
 };
 
@@ -68,6 +69,26 @@ fn two_relays_of_three_that_alter_fingerprints_or_texts_change_nothing() {
             Some(reply)
         });
         assert_eq!(counts(&world.ask_by("n < 40", BY)), json!([["usual", 39], ["rare", 1]]));
+    }
+}
+
+#[test]
+fn a_relay_that_changes_a_seal_or_adds_a_value_to_it_is_convicted_and_the_groups_stand() {
+    let changes: [fn(&mut Seal); 2] = [|it| it.hash.0[9] ^= 1, |it| it.value = Some(Bytes([1; 64]))];
+    for change in changes {
+        let mut world = World::new(1200, 12, 3, 6);
+        let (forger, registry) = (world.store_relays(0)[0], world.registry.clone());
+        world.corrupt(&[forger], move |sweep, mut reply| {
+            if let Content::Witnesses { query, report: signed } = &mut reply.content {
+                signed.witnesses.truncate(6);
+                change(&mut signed.witnesses[0].seal);
+                *signed = report(&registry, (sweep, query.clone()), forger, &signed.witnesses);
+            }
+            Some(reply)
+        });
+        let answer = world.ask_by("n < 300", "n < 100");
+        assert_eq!(counts(&answer), json!([[false, 200], [true, 100]]));
+        assert_eq!(answer.named_relays[0].offence, Offence::ForgedWitness);
     }
 }
 

@@ -12,7 +12,7 @@ use tallyproof_api::token::Token;
 use tallyproof_ledger::Ledger;
 use tallyproof_registry::{AgentId, Registry};
 use tallyproof_sketch::{
-    AgentList, GroupedHosts, HostList, HostLists, HostState, Rejection, values::Shown,
+    AgentList, HostList, HostLists, HostState, Rejection, ValueOf, values::Shown,
 };
 use utoipa::{IntoParams, ToSchema};
 
@@ -79,7 +79,7 @@ struct WithValue<'a> {
 
 struct Saved {
     lists: Vec<AgentList>,
-    grouped: Option<GroupedHosts>,
+    values: Option<ValueOf>,
     /// It names their hosts.
     registry: Arc<Registry>,
 }
@@ -110,7 +110,8 @@ pub async fn list(
 /// `sampled` is true if other hosts in that state are missing.
 ///
 /// If the answer has groups, and the caller may see them, each match also has its `value`. In CSV,
-/// `value_kind` then says whether that is a `string`, a `number`, other `json`, `cut`, `failed` or `unnamed`.
+/// `value_kind` then says whether that is a `string`, a `number`, other `json`, `cut`, `failed`,
+/// `too_old` or `unnamed`.
 #[utoipa::path(get, path = "/v1/queries/{id}/export", tag = "queries", operation_id = "export_hosts",
     params(("id" = String, Path), WhichExport),
     responses((status = 200, description = "The hosts, sorted by state and then by name.",
@@ -122,10 +123,9 @@ pub async fn export(
     Path(id): Path,
     Query(WhichExport { format, state, host }): Query<WhichExport>,
 ) -> Result<Response, Refusal> {
-    let Saved { lists, grouped, registry } =
+    let Saved { lists, values, registry } =
         read(&ledger, &fleet, &id, state, Some(&token)).await?;
-    let columns = [COLUMNS, if grouped.is_some() { VALUE_COLUMNS } else { "" }, "\r\n"].concat();
-    let grouped = grouped.map(Arc::new);
+    let columns = [COLUMNS, if values.is_some() { VALUE_COLUMNS } else { "" }, "\r\n"].concat();
     let part = host.unwrap_or_default().to_lowercase();
     let (media_type, heading) = match format {
         Format::Csv => ("text/csv; charset=utf-8", Some(Ok(columns.into()))),
@@ -133,13 +133,13 @@ pub async fn export(
     };
     let chunks = lists.into_iter().flat_map(move |list| {
         let (registry, id, part) = (Arc::clone(&registry), id.clone(), part.clone());
-        let grouped = grouped.clone();
+        let values = values.clone();
         (0..list.agents.len().div_ceil(ROWS_PER_CHUNK)).map(move |chunk| {
             let agents = list.agents.iter().skip(chunk * ROWS_PER_CHUNK).take(ROWS_PER_CHUNK);
             let rows = agents.map(|&agent| (agent, Row::new(agent, &list, &registry, &id)));
             let rows =
                 rows.filter(|it| part.is_empty() || it.1.host.to_lowercase().contains(&part));
-            format.write(rows, grouped.as_deref())
+            format.write(rows, values.as_ref())
         })
     });
     let body = Body::from_stream(futures_util::stream::iter(heading.into_iter().chain(chunks)));
@@ -175,9 +175,9 @@ async fn read(
         };
         let states = if state.is_some() { state.as_slice() } else { saved.states() };
         let lists = states.iter().map(list).collect::<Result<_, Refusal>>()?;
-        let grouped =
-            if shows_values { saved.grouped(&registry).map_err(unreadable)? } else { None };
-        Ok(Saved { lists, grouped, registry })
+        let values =
+            if shows_values { saved.values(&registry).map_err(unreadable)? } else { None };
+        Ok(Saved { lists, values, registry })
     })
     .await
 }
@@ -206,13 +206,13 @@ impl Format {
     fn write<'a>(
         self,
         rows: impl Iterator<Item = (AgentId, Row<'a>)>,
-        grouped: Option<&GroupedHosts>,
+        values: Option<&ValueOf>,
     ) -> std::io::Result<Vec<u8>> {
         let mut bytes = Vec::new();
         match self {
             Self::Jsonl => {
                 for (agent, row) in rows {
-                    let value = grouped.and_then(|it| it.value_of(agent));
+                    let value = values.and_then(|it| it(agent));
                     serde_json::to_writer(&mut bytes, &WithValue { row, value })?;
                     bytes.push(b'\n');
                 }
@@ -225,9 +225,9 @@ impl Format {
                 for (agent, row) in rows {
                     let [host, store, region] = &[row.host, row.store, row.region].map(not_formula);
                     let row = Row { host, store, region, ..row };
-                    match grouped {
+                    match values {
                         Some(it) => {
-                            csv.serialize((row, it.value_of(agent).map(cells).unwrap_or_default()))
+                            csv.serialize((row, it(agent).map(cells).unwrap_or_default()))
                         }
                         None => csv.serialize(row),
                     }?;
@@ -242,6 +242,7 @@ impl Format {
 /// The `value` and the `value_kind`. No JSON but a number can start like a formula.
 fn cells(shown: Shown) -> (String, &'static str) {
     match &shown.value {
+        _ if shown.too_old => (String::new(), "too_old"),
         _ if shown.failed => (String::new(), "failed"),
         _ if shown.unnamed => (String::new(), "unnamed"),
         _ if shown.cut => (not_formula(&shown.label()), "cut"),

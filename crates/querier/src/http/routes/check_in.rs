@@ -170,7 +170,7 @@ pub async fn store_config(
         turn,
         former_relays,
     } = state;
-    let is_outdated = have > 0 && datagrams != Some(wire::VERSION);
+    let is_outdated = have > 0 && datagrams != Some(wire::AGENT_VERSION);
     presence.outdated.record(agent, is_outdated);
     let kind = match routine {
         // No relay can ask an agent that has a store config and other datagrams, so none is to blame.
