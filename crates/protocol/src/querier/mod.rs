@@ -407,7 +407,7 @@ impl Querier {
         sweep.check_replies(now, &mut self.fleet, &self.cores);
         self.fleet.forgers.update(now, std::mem::take(&mut sweep.reports.forgeries));
         self.fleet.has_met_strangers |= sweep.reports.has_strangers;
-        sweep.tick(now, &self.fleet, &mut self.rng, &self.cores, out);
+        sweep.tick(now, &self.fleet, &mut self.rng, out);
         sweep.ask_directly(now, &mut self.paths, &mut self.rng, out);
         sweep.seek_texts(now, (&self.fleet, &mut self.paths), &mut self.rng, out);
         self.events.extend(sweep.reports.proofs[known..].iter().cloned().map(Event::Proven));
