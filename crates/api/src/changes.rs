@@ -46,7 +46,7 @@ pub fn changing(method: &str, path: &str) -> Option<Changing> {
             return Some(Changing { subject: None, repeat: Resumed });
         }
         ("PUT" | "DELETE", ["lists", name] | ["lists", name, "family"]) => (*name, Replayed),
-        ("PUT", ["monitors", name] | ["stores", name, _] | ["queriers", name, _])
+        ("PUT", ["monitors", name] | ["stores" | "queriers" | "relays", name, _])
         | ("DELETE", ["tokens", name])
         | ("POST", ["monitors", name, "excuse"]) => (*name, Resumed),
         ("PUT" | "DELETE", ["indicators" | "questions" | "holidays" | "sensitive-facts", name])

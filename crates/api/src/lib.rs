@@ -24,12 +24,8 @@ pub mod monitor;
 pub mod notice;
 pub mod outages;
 pub mod period;
-<<<<<<< HEAD
 pub mod refusal;
-||||||| 9816bd34
-=======
 pub mod relay_paths;
->>>>>>> draft
 pub mod restore;
 pub mod rollout;
 pub mod sensitive;

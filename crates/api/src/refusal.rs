@@ -34,10 +34,10 @@ pub enum RefusalCode {
     NoMajority,
     /// The ledger may have been restored or rolled back, and nobody has vouched for it yet.
     Locked,
+    /// The leader or the sweeper was lost.
     LeaderLost,
+    /// The sweeper did not reply in time.
     LeaderLate,
-    /// The leader missed hosts that another querier reaches.
-    LeaderOutdone,
     /// The fleet had too little time, or a change was held up until its time had passed.
     OutOfTime,
     /// No answer is known to be saved under the `Idempotency-Key`.

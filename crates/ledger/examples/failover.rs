@@ -107,7 +107,11 @@ fn querier(dir: &str, id: NodeId, port: u64, delay_ms: u64, calls: u64) {
 
 async fn keep_calling(ledger: Ledger) {
     loop {
-        match ledger.call_leader("?".into(), Instant::now() + Duration::from_secs(4)).await {
+        let Some(leader) = ledger.status().leader.filter(|&it| it != ledger.id()) else {
+            sleep(Duration::from_millis(100)).await;
+            continue;
+        };
+        match ledger.call_peer(leader, "?".into(), Instant::now() + Duration::from_secs(4)).await {
             Ok(_) => {}
             Err(CallError::Lost(why)) => println!("lost {why}"),
             Err(_) => sleep(Duration::from_millis(100)).await,

@@ -15,6 +15,7 @@ use crate::consensus::{Command, Outcome};
 use crate::later_changes::REPEATED;
 use crate::leader::{COPIES, too_few_disks};
 use crate::node::{Handler, Node};
+use crate::peers::{Lane, Request};
 use crate::record::Packed;
 use crate::store::{Fault, Lookup, Store, View};
 use crate::tables::check_key;
@@ -28,6 +29,7 @@ const HISTORY_SYNC: Duration = Duration::from_millis(300);
 /// The time allowed for a local read, even if the deadline has passed.
 const LOCAL_READ: Duration = Duration::from_millis(100);
 const READ_CLOCKS: Duration = Duration::from_millis(200);
+const TELL_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_RECORD_BYTES: usize = 32 << 20;
 
 /// Reads are linearizable unless they say "local": `Ok(None)` means certainly absent.
@@ -198,12 +200,6 @@ impl Ledger {
         }
     }
 
-    /// How well this querier would do a leader's other work. A leader passes the lead to the fittest,
-    /// and to a less fit one only when it stops.
-    pub fn set_fitness(&self, fitness: u64) {
-        self.node.links.set_fitness(fitness);
-    }
-
     /// Call it before [`Self::shutdown`], so that no other querier loses work. It passes the lead on,
     /// and finishes the calls that it is serving, until `deadline`.
     pub async fn retire(&self, deadline: Instant) {
@@ -211,7 +207,7 @@ impl Ledger {
         _ = tokio::time::timeout_at(deadline.into(), self.node.serving.closed()).await;
     }
 
-    /// Sets the handler for other queriers' [`Ledger::call_leader`] calls.
+    /// Sets the handler for other queriers' [`Ledger::call_peer`] calls.
     ///
     /// Each call is a task on the runtime from which this is called. The handler's future is dropped
     /// if its caller gives up.
@@ -225,23 +221,30 @@ impl Ledger {
         }));
     }
 
-    /// Runs the leader's handler at most once. The call waits for no election, and fails as soon as
-    /// the connection breaks or the leader falls silent. A deposed leader may still finish the
-    /// call. A silent leader may only be busy, so until it has a successor, each other open call
-    /// extends the timeout by 100 ms.
-    pub async fn call_leader(&self, request: Bytes, deadline: Instant) -> Result<Bytes, CallError> {
-        calls::call(&self.node, request, deadline, None).await
+    pub fn other_queriers(&self) -> Vec<NodeId> {
+        self.node.config.others().collect()
     }
 
-    /// The same, but a leader that falls silent may only be frozen for a moment. So `silent` is
-    /// notified, and the call goes on.
-    pub async fn call_leader_patiently(
+    /// Runs any other querier's handler, at most once. The call needs no leader, and fails if its
+    /// connection breaks or is silent for 1.5 s, or longer while many calls wait for a live peer.
+    pub async fn call_peer(
         &self,
+        to: NodeId,
         request: Bytes,
         deadline: Instant,
-        silent: &tokio::sync::Notify,
     ) -> Result<Bytes, CallError> {
-        calls::call(&self.node, request, deadline, Some(silent)).await
+        calls::call_peer(&self.node, to, request, deadline).await
+    }
+
+    /// Sends a small message to another querier's listener, and returns within a second. Messages
+    /// may be lost or overtake each other.
+    pub async fn tell(&self, to: NodeId, message: Bytes) {
+        _ = self.node.peers.call_on(Lane::Signals, to, &Request::Tell(message), TELL_TIMEOUT).await;
+    }
+
+    /// Sets the listener for [`Ledger::tell`]. It runs on the ledger's threads, so it must be quick.
+    pub fn listen(&self, listener: impl Fn(NodeId, Bytes) + Send + Sync + 'static) {
+        self.node.listener.send_replace(Some(Arc::new(listener)));
     }
 
     /// `Ok` only once the record is on three disks, or on a majority if that is more.

@@ -25,8 +25,6 @@ const PAUSES_KEPT_FOR: Duration = Duration::from_secs(20);
 pub struct Pulse {
     /// False while it catches up, has a failing disk, or is about to stop.
     is_willing: bool,
-    /// See [`crate::Ledger::set_fitness`].
-    fitness: u64,
     /// On the worst link that it needs for a majority. `None` if too few queriers reply.
     losses: Option<usize>,
     /// Whether a low figure means anything: it has timed enough pulses, and does not keep pausing.
@@ -40,7 +38,6 @@ pub struct Links {
 
 #[derive(Default)]
 struct State {
-    fitness: u64,
     is_retiring: bool,
     /// How long this querier has run since each of its latest pauses.
     pauses: Vec<Duration>,
@@ -63,10 +60,6 @@ impl Link {
 impl Links {
     pub fn new(majority: usize) -> Self {
         Self { others_needed: majority - 1, state: Mutex::default() }
-    }
-
-    pub fn set_fitness(&self, fitness: u64) {
-        self.state().fitness = fitness;
     }
 
     pub fn retire(&self) {
@@ -97,7 +90,6 @@ impl Links {
         let settled = replying.filter(|it| it.trips.len() == PULSES_KEPT).count();
         Pulse {
             is_willing: is_sound && !state.is_retiring,
-            fitness: state.fitness,
             losses: losses.get(self.others_needed).copied(),
             is_settled: settled >= self.others_needed && state.pauses.len() <= FEW_LOSSES,
         }
@@ -112,17 +104,16 @@ impl Links {
         self.best(|_| true)
     }
 
-    /// A querier with sound links that is as fit as this one, if this one's links are lossy.
+    /// A querier with sound links, if this one's links are lossy.
     pub fn better_leader(&self) -> Option<NodeId> {
-        let fitness = self.are_lossy().then(|| self.state().fitness)?;
-        self.best(|it| it.is_settled && it.losses <= Some(FEW_LOSSES) && it.fitness >= fitness)
+        self.are_lossy().then(|| self.best(|it| it.is_settled && it.losses <= Some(FEW_LOSSES)))?
     }
 
     fn best(&self, will_do: impl Fn(&Pulse) -> bool) -> Option<NodeId> {
         let state = self.state();
         let replies = state.peers.iter().filter_map(|(&id, link)| Some((id, link.last_reply?)));
         let able = replies.filter(|(_, it)| it.is_willing && it.losses.is_some() && will_do(it));
-        able.max_by_key(|(_, it)| (it.fitness, it.is_settled, Reverse(it.losses))).map(|it| it.0)
+        able.max_by_key(|(_, it)| (it.is_settled, Reverse(it.losses))).map(|it| it.0)
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -134,12 +125,11 @@ impl Links {
 mod tests {
     use super::*;
 
-    const SOUND: Pulse = Pulse { is_willing: true, fitness: 5, losses: Some(0), is_settled: true };
+    const SOUND: Pulse = Pulse { is_willing: true, losses: Some(0), is_settled: true };
 
     /// One of five queriers, whose `n`th pulse to each peer takes so many milliseconds.
     fn links(reply: Pulse, trip_ms: impl Fn(NodeId, u64) -> u64) -> Links {
         let links = Links::new(3);
-        links.set_fitness(5);
         for (peer, n) in (2..=5).flat_map(|peer| (0..40).map(move |n| (peer, n))) {
             links.note(peer, Duration::from_millis(trip_ms(peer, n)), Some(reply));
         }
@@ -169,11 +159,10 @@ mod tests {
     }
 
     #[test]
-    fn the_lead_goes_to_no_querier_that_is_lossy_too_less_fit_or_stopping() {
+    fn the_lead_goes_to_no_querier_that_is_lossy_too_or_stopping() {
         for reply in [
             Pulse { losses: Some(3), ..SOUND },
             Pulse { is_settled: false, ..SOUND },
-            Pulse { fitness: 4, ..SOUND },
             Pulse { is_willing: false, ..SOUND },
         ] {
             assert_eq!(links(reply, lossy_from(3)).better_leader(), None, "{reply:?}");

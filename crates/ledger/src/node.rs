@@ -4,7 +4,7 @@ mod metering;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -39,6 +39,8 @@ pub struct Handler {
     pub runtime: Handle,
 }
 
+pub type Listener = Arc<dyn Fn(NodeId, Bytes) + Send + Sync>;
+
 pub struct Node {
     pub config: Config,
     pub peers: Peers,
@@ -49,10 +51,11 @@ pub struct Node {
     /// The vote of a leader whose process has ended, although its lease has not.
     pub dead_leader: watch::Sender<Option<Vote>>,
     pub handler: watch::Sender<Option<Handler>>,
-    /// How many calls to the leader are open.
-    pub open_calls: AtomicU32,
-    /// When any call last heard from each querier.
-    pub calls_heard: watch::Sender<BTreeMap<NodeId, Instant>>,
+    pub listener: watch::Sender<Option<Listener>>,
+    /// Each open call to another querier holds a clone.
+    pub open_calls: Arc<()>,
+    /// When each querier last replied to a pulse.
+    pub pulsed_at: watch::Sender<BTreeMap<NodeId, Instant>>,
     /// Each call that this querier is serving holds a receiver.
     pub serving: watch::Sender<()>,
     pub links: Links,
@@ -136,8 +139,9 @@ impl Node {
             leader: watch::Sender::new(None),
             dead_leader: watch::Sender::new(None),
             handler: watch::Sender::new(None),
-            open_calls: AtomicU32::new(0),
-            calls_heard: watch::Sender::default(),
+            listener: watch::Sender::new(None),
+            open_calls: Arc::default(),
+            pulsed_at: watch::Sender::default(),
             clocks: Clocks::default(),
             kinship: Kinship::default(),
             holds: Holds::default(),
@@ -224,6 +228,10 @@ impl Node {
         Err(Unavailable::new(format!(
             "saved answer number {serial} is damaged here, and no peer in reach has it"
         )))
+    }
+
+    pub fn has_pulsed_within(&self, peer: NodeId, span: Duration) -> bool {
+        self.pulsed_at.borrow().get(&peer).is_some_and(|at| at.elapsed() < span)
     }
 
     pub fn set_answers_to_copy(&self, answers: u64) {

@@ -20,7 +20,7 @@ const PULSE_EVERY: Duration = Duration::from_millis(100);
 const PULSE_TIMEOUT: Duration = Duration::from_secs(2);
 const AFTER_A_FAILURE: Duration = Duration::from_millis(500);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
-/// A new leader has this long to learn why it was handed the lead, which may raise its fitness.
+/// A new leader keeps the lead for at least this long, however lossy its links.
 const LEAST_TERM: Duration = Duration::from_secs(2);
 
 /// To be run only once this querier may stand for election.
@@ -77,6 +77,9 @@ async fn pulse(node: &Node, peer: NodeId) -> Infallible {
             }
         };
         node.links.note(peer, took, reply);
+        if reply.is_some() {
+            node.pulsed_at.send_modify(|all| _ = all.insert(peer, Instant::now().into()));
+        }
         sleep(if reply.is_some() { PULSE_EVERY } else { AFTER_A_FAILURE }).await;
     }
 }

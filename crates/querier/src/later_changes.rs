@@ -14,20 +14,6 @@ use crate::fleet::edits::{Pending, Queued};
 use crate::fleet::history;
 use crate::fleet::keys::{self, Salted};
 use crate::fleet::registry::Numbered;
-<<<<<<< HEAD
-||||||| 9816bd34
-use crate::lists::{LAST_CHANGE, LISTS};
-use crate::monitors::owners::NEWEST;
-use crate::monitors::stored::{
-    CHECKS, CLEARED, DEFINITIONS, EVENTS, EXCUSED, MATCHES, OUTBOX, STATES, WAIVED,
-};
-=======
-use crate::lists::{LAST_CHANGE, LISTS};
-use crate::monitors::owners::NEWEST;
-use crate::monitors::stored::{
-    CHECKS, CLEARED, DEFINITIONS, EVENTS, EXCUSED, MATCHES, OUTBOX, STATES, UNTOLD, WAIVED,
-};
->>>>>>> draft
 use crate::tables::{
     self, AMENDMENTS, AUDIT, AfterDamage, AuditEntry, BARS, HARDWARE, KEYS, OPERATOR, PENDING,
     REPEATED, RESULTS, SESSIONS, SNAPSHOTS, SUBJECTS, TOKEN_USES, TOKENS,
@@ -55,44 +41,10 @@ pub fn judge(write: &LaterWrite) -> Replay {
         (AUDIT, row) if !is_of_a_version => {
             read(row).and_then(audited_removal).unwrap_or(Replay::Along)
         }
-<<<<<<< HEAD
         // Later changes in the log expect these rows.
         (RESULTS | SUBJECTS, _) if write.is_logged => Replay::Along,
         (RESULTS | SUBJECTS, _) => Replay::Needless,
         _ => as_declared(declared.after_damage, write),
-||||||| 9816bd34
-        // Nothing may be opened again without what closed it.
-        (TOKENS | SESSIONS | MARKS | SEARCHABLE, _) if write.may_be_undone => Replay::Never,
-        (AUDIT | QUESTIONS | QUARANTINE | STORE_LIST, _) => Replay::IfUnchanged,
-        // These make sense only with the other rows of their change.
-        _ if !write.is_logged => Replay::Never,
-        (TOKENS | TOKEN_NAMES | VOUCHER_KEYS | WARRANTS | SESSIONS | MARKS | SEARCHABLE, _)
-        | (DEFINITIONS | STATES | INDICATORS | INDICATOR_DEFINITIONS | INDICATOR_VERSION, _)
-        | (MATCHES | EXCUSED | CLEARED | WAIVED | CHECKS | EVENTS | OUTBOX, None) => {
-            Replay::IfUnchanged
-        }
-        (CONTENT | CONTENT_BYTES | LISTS, _) => Replay::IfUnchanged,
-        (table, _) if table == LAST_CHANGE.0 => Replay::IfUnchanged,
-        (CONTENT_VERSION, _) => Replay::Along,
-        (table, _) if table == NEWEST.0 => Replay::IfUnchanged,
-        _ => Replay::Never,
-=======
-        // Nothing may be opened again without what closed it.
-        (TOKENS | SESSIONS | MARKS | SEARCHABLE, _) if write.may_be_undone => Replay::Never,
-        (AUDIT | QUESTIONS | QUARANTINE | STORE_LIST, _) => Replay::IfUnchanged,
-        // These make sense only with the other rows of their change.
-        _ if !write.is_logged => Replay::Never,
-        (TOKENS | TOKEN_NAMES | VOUCHER_KEYS | WARRANTS | SESSIONS | MARKS | SEARCHABLE, _)
-        | (DEFINITIONS | STATES | INDICATORS | INDICATOR_DEFINITIONS | INDICATOR_VERSION, _)
-        | (MATCHES | EXCUSED | CLEARED | WAIVED | UNTOLD | CHECKS | EVENTS | OUTBOX, None) => {
-            Replay::IfUnchanged
-        }
-        (CONTENT | CONTENT_BYTES | LISTS, _) => Replay::IfUnchanged,
-        (table, _) if table == LAST_CHANGE.0 => Replay::IfUnchanged,
-        (CONTENT_VERSION, _) => Replay::Along,
-        (table, _) if table == NEWEST.0 => Replay::IfUnchanged,
-        _ => Replay::Never,
->>>>>>> draft
     }
 }
 

@@ -15,16 +15,8 @@ use tallyproof_net::{Driver, Link, QuerierLink, Waker};
 use tallyproof_protocol::succession::Roles;
 use tallyproof_protocol::wire::{Frame, Kind};
 use tallyproof_protocol::{
-<<<<<<< HEAD
-    Collected, Cores, Event, Health, LastHeard, Late, Node, Outbox, Progress, Prompt, Querier,
-    Scope, Ticket, Time, Topology,
-||||||| 9816bd34
-    Collected, Cores, Event, Health, LastHeard, Late, Outbox, Progress, Prompt, Querier, Scope,
-    Ticket, Time, Topology,
-=======
     Claim, Collected, Copies, Cores, Event, Health, LastHeard, Late, Node, Outbox, Progress,
     Prompt, Querier, Scope, Ticket, Time, Topology,
->>>>>>> draft
 };
 use tallyproof_question::KnownLists;
 use tallyproof_registry::{AgentId, QuerierId, RelayId};
@@ -154,44 +146,18 @@ impl Overlay {
         asker: Asker,
         until: Instant,
     ) -> Result<Box<Collected>, Refusal> {
-<<<<<<< HEAD
-        Ok(self.ask_and_listen((prompt, Vec::new()), asker, until).await?.0)
-||||||| 9816bd34
-        Ok(self.ask_and_listen(prompt, asker, until).await?.0)
-=======
-        Ok(self.ask_and_listen((prompt, None), asker, until).await?.0)
->>>>>>> draft
+        Ok(self.ask_and_listen((prompt, Vec::new(), None), asker, until).await?.0)
     }
 
     /// Like [`Self::ask`], for a caller who also wants the verdicts that come too late.
     pub async fn ask_and_listen(
         &self,
-<<<<<<< HEAD
-        (prompt, lists): (Prompt, KnownLists),
-||||||| 9816bd34
-        prompt: Prompt,
-=======
-        (prompt, claim): (Prompt, Option<Claim>),
->>>>>>> draft
+        (prompt, lists, claim): (Prompt, KnownLists, Option<Claim>),
         asker: Asker,
         until: Instant,
     ) -> Result<Outcome, Refusal> {
         let halfway = Instant::now() + until.saturating_duration_since(Instant::now()) / 2;
-<<<<<<< HEAD
-        let scope = self.scopes.work_out(
-            self.read(Querier::topology).await?,
-            (prompt.expression.clone(), lists),
-            &asker.name,
-        );
-||||||| 9816bd34
-        let scope = self.scopes.work_out(
-            self.read(Querier::topology).await?,
-            prompt.expression.clone(),
-            &asker.name,
-        );
-=======
-        let scope = self.scope(prompt.expression.clone(), &asker.name);
->>>>>>> draft
+        let scope = self.scope((prompt.expression.clone(), lists), &asker.name);
         let scope =
             timeout_at(halfway.into(), scope).await.map_err(|_| Refusal::overloaded())??;
         let (reply, collected) = oneshot::channel();
@@ -201,8 +167,12 @@ impl Overlay {
     }
 
     /// The hosts that a question's labels do not rule out. The work counts as this asker's.
-    pub async fn scope(&self, expression: String, asker: &str) -> Result<Scope, Refusal> {
-        self.scopes.work_out(self.read(Querier::topology).await?, expression, asker).await
+    pub async fn scope(
+        &self,
+        question: (String, KnownLists),
+        asker: &str,
+    ) -> Result<Scope, Refusal> {
+        self.scopes.work_out(self.read(Querier::topology).await?, question, asker).await
     }
 
     /// From now on, hosts' replies to hunts go there unread, as far as it has room.
@@ -412,33 +382,10 @@ impl<L: Link> Thread<L> {
                 Ok(command) => {
                     self.handle(command);
                     if turn_ends <= Instant::now() {
-<<<<<<< HEAD
                         turn_ends = self.run_protocol(Some(turn_ends))?;
-||||||| 9816bd34
-                        self.driver.run_once_until(&mut self.querier, Some(turn_ends))?;
-                        turn_ends = Instant::now() + COMMANDS_TURN;
-=======
-                        self.driver.run_once_until(
-                            &mut Tapped(&mut self.querier, &self.hunts),
-                            Some(turn_ends),
-                        )?;
-                        turn_ends = Instant::now() + COMMANDS_TURN;
->>>>>>> draft
                     }
                 }
-<<<<<<< HEAD
                 Err(TryRecvError::Empty) => turn_ends = self.run_protocol(None)?,
-||||||| 9816bd34
-                Err(TryRecvError::Empty) => {
-                    self.driver.run_once(&mut self.querier)?;
-                    turn_ends = Instant::now() + COMMANDS_TURN;
-                }
-=======
-                Err(TryRecvError::Empty) => {
-                    self.driver.run_once(&mut Tapped(&mut self.querier, &self.hunts))?;
-                    turn_ends = Instant::now() + COMMANDS_TURN;
-                }
->>>>>>> draft
                 Err(TryRecvError::Disconnected) => return Ok(()),
             }
             if let Some(copies) = self.querier.poll_copies(self.driver.now()) {
@@ -455,7 +402,7 @@ impl<L: Link> Thread<L> {
     fn run_protocol(&mut self, until: Option<Instant>) -> io::Result<Instant> {
         let began = Instant::now();
         let is_behind = self.querier.wake_at().is_some_and(|due| due <= self.driver.now());
-        self.driver.run_once_until(&mut self.querier, until)?;
+        self.driver.run_once_until(&mut Tapped(&mut self.querier, &self.hunts), until)?;
         let worked = if is_behind { began.elapsed() } else { Duration::ZERO };
         Ok(Instant::now() + worked.max(COMMANDS_TURN))
     }

@@ -144,6 +144,7 @@ async fn serve<L: Link>(
         Clones::new(core.ledger(), core.fleet(), core.overlay(), leases.clone(), core.name());
     let clones = Arc::new(clones);
     let outsiders = Outsiders::start(core.ledger(), core.fleet(), presence.expired.clone());
+    let content = Content::start(core.ledger(), core.fleet(), core.overlay());
     let standing = Arc::new(Standing {
         ledger: core.ledger(),
         fleet: core.fleet(),
@@ -154,7 +155,8 @@ async fn serve<L: Link>(
         clones: clones.clone(),
         outsiders: outsiders.clone(),
         matches,
-        reign: Default::default(),
+        indicators_told: content.indicators_told(),
+        tenure: Default::default(),
     });
     let store_lists = opening.store_lists.clone();
     let enroller = Arc::new(Enroller {
@@ -169,51 +171,12 @@ async fn serve<L: Link>(
     let builds = Arc::new(Builds::new(core.ledger()));
     tokio::spawn(builds.clone().save());
     let admission = Admission::new(core.config.max_in_flight);
-<<<<<<< HEAD
-    let handover = Arc::new(Handover::new(core.ledger(), core.overlay()));
-||||||| 9816bd34
-    let handover = Arc::new(Handover::new(core.ledger(), core.overlay()));
-    let (sweeper, pipeline) =
-        core.start_asking(standing.clone(), handover.clone(), admission.clone());
-=======
-    let handover = Handover::start(
-        core.ledger(),
-        core.fleet(),
-        core.overlay(),
-        core.config.peers.len(),
-        ledger_runtime,
-    );
-    let (sweeper, pipeline) = core.start_asking(standing.clone(), admission.clone());
->>>>>>> draft
+    let handover = Handover::start(core.ledger(), core.fleet(), core.overlay(), ledger_runtime);
     let trust = Trust::start(core.ledger(), &core.config);
-<<<<<<< HEAD
-    let (sweeper, pipeline) =
-        core.start_asking(standing.clone(), handover.clone(), admission.clone(), trust.clone());
-    let webhooks =
-        core.start_monitors(standing, handover, (&sweeper, pipeline.clone()), outbound, last_copy);
-||||||| 9816bd34
-    let webhooks = core.start_monitors(
-        standing,
-        handover,
-        (&sweeper, pipeline.clone()),
-        outbound,
-        trust.clone(),
-    );
-=======
-    let webhooks = core.start_monitors(
-        standing,
-        handover.clone(),
-        (&sweeper, pipeline.clone()),
-        outbound,
-        trust.clone(),
-    );
->>>>>>> draft
-    let content = Content::start(core.ledger(), core.fleet(), core.overlay());
-<<<<<<< HEAD
+    let (sweeper, pipeline) = core.start_asking(standing.clone(), admission.clone(), trust.clone());
+    let webhooks = core.start_monitors(standing, (&sweeper, pipeline.clone()), outbound, last_copy);
     let keepsakes = Keepsakes::start(core.ledger(), core.fleet(), presence.expired.clone());
     tokio::spawn(milestones::follow(core.ledger(), keepsakes.clone()));
-||||||| 9816bd34
-=======
     let hunts = Shelf::start(core.ledger(), core.fleet(), leases.clone());
     let hunting = Lead {
         shelf: hunts.clone(),
@@ -225,7 +188,6 @@ async fn serve<L: Link>(
         querier: id,
     };
     tokio::spawn(hunting.run());
->>>>>>> draft
 
     let (Core { config, ledger, fleet, overlay, metrics }, connections) =
         (core, Connections::default());
@@ -269,7 +231,7 @@ async fn serve<L: Link>(
             _ = interrupt.recv() => Ok(()),
             () = overlay.failed() => Err(anyhow::anyhow!("the querier's UDP socket failed")),
         };
-        tokio::join!(handover.retire(), ledger.retire());
+        handover.retire().await;
         outcome
     };
     let outcome = server.serve(router, &connections, stop).await;
@@ -360,42 +322,12 @@ impl Core {
         admission: Admission,
         trust: Arc<Trust>,
     ) -> (Arc<Sweeper>, Arc<Pipeline>) {
-<<<<<<< HEAD
-        let sweeper = Arc::new(Sweeper::new(
-            self.ledger(),
-            self.fleet(),
-            self.overlay(),
-            handover.clone(),
-            standing.clone(),
-        ));
-        tokio::spawn(standing.matches.clone().follow(self.fleet()));
-||||||| 9816bd34
-        let sweeper = Arc::new(Sweeper::new(
-            self.ledger(),
-            self.fleet(),
-            self.overlay(),
-            handover.clone(),
-            standing.clone(),
-        ));
-=======
         let sweeper =
             Arc::new(Sweeper::new(self.ledger(), self.fleet(), self.overlay(), standing.clone()));
->>>>>>> draft
+        tokio::spawn(standing.matches.clone().follow(self.fleet()));
         tokio::spawn(standing.follow());
         tokio::spawn(learning::follow(self.ledger(), self.fleet(), self.overlay()));
-<<<<<<< HEAD
-        tokio::spawn(handover.ping());
-        tokio::spawn(sweeper.clone().report_reach());
-        tokio::spawn(sweeper.clone().offer_trials());
-||||||| 9816bd34
-        tokio::spawn(earlier_matches::save(self.ledger(), self.fleet(), self.overlay()));
-        tokio::spawn(handover.ping());
-        tokio::spawn(sweeper.clone().report_reach());
-        tokio::spawn(sweeper.clone().offer_trials());
-=======
-        tokio::spawn(earlier_matches::save(self.ledger(), self.fleet(), self.overlay()));
         tokio::spawn(sweeper.clone().send_copies());
->>>>>>> draft
         tokio::spawn(sweeper.clone().follow_pace());
         tokio::spawn(sweeper.clone().copy_paths());
         tokio::spawn(sweeper.clone().pass_on_newcomers());
@@ -408,14 +340,13 @@ impl Core {
     fn start_monitors(
         &self,
         standing: Arc<Standing>,
-        handover: Arc<Handover>,
         (sweeper, pipeline): (&Sweeper, Arc<Pipeline>),
         outbound: Outbound,
         last_copy: outage::LastCopy,
     ) -> Arc<Webhooks> {
         let console_url = self.config.console_url().into();
         let webhooks = Arc::new(Webhooks::new(outbound, self.metrics.clone(), console_url));
-        let schedule = Schedule::new(standing, handover, pipeline, webhooks.clone());
+        let schedule = Schedule::new(standing, pipeline, webhooks.clone());
         tokio::spawn(Arc::new(schedule).run(sweeper.late.verdicts()));
         tokio::spawn(delivery::run(self.ledger(), self.fleet(), webhooks.clone()));
         tokio::spawn(heartbeat::run(self.ledger(), webhooks.clone()));

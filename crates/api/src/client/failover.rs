@@ -265,19 +265,11 @@ fn post(
     body: Value,
     timeout: Duration,
 ) -> impl FnOnce() -> Result<Reply> + use<> {
-<<<<<<< HEAD
-    let (client, key, body) = (client.clone(), question.key.map(String::from), body.to_string());
+    let (client, key, body) = (client.clone(), question.key.to_owned(), body.to_string());
     move || {
-        let key = key.as_deref().map(|key| (super::IDEMPOTENCY_KEY, key));
+        let key = Some((super::IDEMPOTENCY_KEY, &*key));
         client.send(querier, Method::POST, QUERIES, body.as_bytes(), key, timeout)
     }
-||||||| 9816bd34
-    let (client, key, body) = (client.clone(), question.key.map(String::from), body.to_string());
-    move || client.send(querier, Method::POST, QUERIES, body.as_bytes(), key.as_deref(), timeout)
-=======
-    let (client, key, body) = (client.clone(), question.key.to_owned(), body.to_string());
-    move || client.send(querier, Method::POST, QUERIES, body.as_bytes(), Some(&key), timeout)
->>>>>>> draft
 }
 
 fn probe(client: &Client, querier: usize, events: &Sender<Event>) {

@@ -71,7 +71,7 @@ pub enum Request {
     },
     /// Asks for a good copy of an answer that is damaged on the caller's disk.
     Fetch(Serial),
-    /// For the leader's handler. Any number of `Running` come before the reply.
+    /// For the querier's handler. Any number of `Running` come before the reply.
     Call(Bytes),
     /// The leader steps down, and names the querier that is to stand.
     Transfer(TransferLeaderRequest<Types>),
@@ -91,6 +91,8 @@ pub enum Request {
     Doubt {
         below: Revision,
     },
+    /// For the listener. The reply is `Noted`.
+    Tell(Bytes),
 }
 
 #[derive(Serialize, Deserialize)]

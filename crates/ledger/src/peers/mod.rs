@@ -37,13 +37,15 @@ use crate::{Config, NodeId};
 pub enum Lane {
     Ledger,
     Calls,
+    /// Small and frequent messages, whose delay matters.
+    Signals,
     Pulses,
 }
 
 impl Lane {
     fn max_idle(self) -> usize {
         match self {
-            Lane::Ledger => 16,
+            Lane::Ledger | Lane::Signals => 16,
             Lane::Calls => 64,
             Lane::Pulses => 1,
         }

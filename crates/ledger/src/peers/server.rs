@@ -136,6 +136,13 @@ async fn respond(
             Reply::Noted
         }
         Request::Call(_) => unreachable!("a call takes the connection with it"),
+        Request::Tell(message) => {
+            let listener = node.listener.borrow().clone();
+            if let Some((listener, from)) = listener.zip(connection.peer()) {
+                listener(from.id, message);
+            }
+            Reply::Noted
+        }
         Request::PeerStatus => Reply::PeerStatus(node.peer_status()?),
         Request::Status => Reply::Status(node.status()),
         Request::Lead { task, pass_on } => Reply::Done(node.lead_for_peer(task, pass_on).await?),

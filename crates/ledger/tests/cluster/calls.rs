@@ -1,13 +1,11 @@
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures_util::FutureExt;
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::join_all;
 use tallyproof_ledger::*;
-use tokio::sync::{Barrier, Notify};
+use tokio::sync::Barrier;
 use tokio::task::JoinHandle;
 
 use crate::rig::*;
@@ -51,7 +49,7 @@ impl Endless {
         });
         let caller = cluster.at(caller).clone();
         let mut call =
-            tokio::spawn(async move { caller.call_leader(Bytes::new(), deadline).await });
+            tokio::spawn(async move { caller.call_peer(leader, Bytes::new(), deadline).await });
         tokio::select! {
             running = starts.recv() => Endless { call, running: running.unwrap() },
             result = &mut call => panic!("the call ended before its handler began: {result:?}"),
@@ -67,28 +65,17 @@ impl Endless {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_call_runs_at_the_leader_and_the_leader_is_told_to_do_its_own_work() {
+async fn a_call_runs_at_the_querier_that_it_names_once_that_has_a_handler() {
     let cluster = Cluster::new(5).await;
     let (leader, follower) = roles(&cluster).await;
-    let call = |id| cluster.at(id).call_leader(Bytes::from_static(b"?"), long_deadline());
+    let call = |id| cluster.at(id).call_peer(leader, Bytes::from_static(b"?"), long_deadline());
     assert!(matches!(call(follower).await, Err(CallError::Refused(_))), "there is no handler yet");
     serve_own_id(&cluster);
     for id in cluster.all_but(&[leader]) {
         assert_eq!(call(id).await.unwrap(), [b'?', leader as u8][..]);
         assert!(!cluster.at(id).is_leader());
     }
-    assert_eq!(call(leader).await, Err(CallError::IsLeader));
     assert!(cluster.at(leader).is_leader());
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_call_does_not_wait_for_a_leader_to_be_elected() {
-    let mut cluster = Cluster::stopped(5);
-    cluster.start(&[1]).await;
-    assert_eq!(
-        cluster.at(1).call_leader(Bytes::new(), long_deadline()).await,
-        Err(CallError::NoLeader)
-    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -103,7 +90,7 @@ async fn a_call_fails_when_the_leader_dies_and_the_next_reaches_its_successor() 
     seen.wait_for(|now| now.is_some_and(|id| id != leader)).await.unwrap();
     let (successor, follower) = roles(&cluster).await;
     serve_own_id(&cluster);
-    let reply = cluster.at(follower).call_leader(Bytes::new(), long_deadline()).await;
+    let reply = cluster.at(follower).call_peer(successor, Bytes::new(), long_deadline()).await;
     assert_eq!(reply.unwrap(), [successor as u8][..]);
 }
 
@@ -122,83 +109,12 @@ async fn a_call_outlasts_a_handover_if_the_old_leader_still_works_at_it() {
             request
         }
     });
-    assert_eq!(cluster.at(follower).call_leader("?".into(), long_deadline()).await.unwrap(), "?");
+    assert_eq!(
+        cluster.at(follower).call_peer(leader, "?".into(), long_deadline()).await.unwrap(),
+        "?"
+    );
     cluster.save(leader, 0..3).await;
     cluster.assert_all_hold(0..3).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_patient_call_tells_of_and_outlasts_a_freeze_that_deposes_the_leader() {
-    let cluster = Cluster::new(5).await;
-    let (leader, follower) = roles(&cluster).await;
-    let (old, successor) = (cluster.at(leader).clone(), cluster.all_but(&[leader, follower])[2]);
-    let (thaw, thawed) = std::sync::mpsc::channel();
-    let thawed = Arc::new(std::sync::Mutex::new(thawed));
-    cluster.at(leader).serve_calls(move |request| {
-        let (old, thawed) = (old.clone(), thawed.clone());
-        async move {
-            old.hand_over(successor).await;
-            tokio::task::block_in_place(|| thawed.lock().unwrap().recv().ok());
-            request
-        }
-    });
-    let (caller, silent) = (cluster.at(follower), Notify::new());
-    let mut call =
-        std::pin::pin!(caller.call_leader_patiently("?".into(), long_deadline(), &silent));
-    tokio::select! {
-        reply = &mut call => panic!("it told of no silence: {reply:?}"),
-        () = silent.notified() => thaw.send(()).unwrap(),
-    }
-    assert_eq!(call.await, Ok("?".into()));
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_call_that_waits_its_turn_outlasts_an_election_while_other_calls_are_heard() {
-    const OTHERS: usize = 50;
-    let cluster = Cluster::new(5).await;
-    let (leader, follower) = roles(&cluster).await;
-    let (old, successor) = (cluster.at(leader).clone(), cluster.all_but(&[leader, follower])[2]);
-    let (seen, all) = (cluster.at(follower).watch_leader(), Arc::new(Barrier::new(OTHERS + 1)));
-    cluster.at(leader).serve_calls(move |request| {
-        let (old, mut seen, all) = (old.clone(), seen.clone(), all.clone());
-        async move {
-            all.wait().await;
-            if !request.is_empty() {
-                old.hand_over(successor).await;
-                seen.wait_for(|now| now.is_some_and(|id| id != leader)).await.unwrap();
-                // Its connection is silent meanwhile.
-                tokio::task::block_in_place(|| std::thread::sleep(Duration::from_secs(1)));
-            }
-            all.wait().await;
-            request
-        }
-    });
-    let call = async |number| {
-        let request = if number == 0 { "?" } else { "" };
-        let reply = cluster.at(follower).call_leader(request.into(), long_deadline()).await;
-        assert_eq!(reply, Ok(request.into()));
-    };
-    join_all((0..=OTHERS).map(call)).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_leader_that_has_not_heard_its_quorum_lately_refuses_no_call() {
-    let cluster = Cluster::new(5).await;
-    let (leader, follower) = roles(&cluster).await;
-    serve_own_id(&cluster);
-    cluster.cuts.cut(&cluster.all_but(&[leader, follower]), &[leader]);
-    cluster.at(leader).watch_leader().wait_for(|now| *now != Some(leader)).await.unwrap();
-    let reply = cluster.at(follower).call_leader(Bytes::new(), long_deadline()).await;
-    assert!(!matches!(reply, Err(CallError::Refused(_))), "{reply:?}");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_handover_to_a_querier_that_is_down_ends_in_an_election() {
-    let mut cluster = Cluster::new(5).await;
-    let (leader, follower) = roles(&cluster).await;
-    cluster.stop(&[follower]).await;
-    cluster.at(leader).hand_over(follower).await;
-    cluster.save(leader, 0..3).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -208,70 +124,8 @@ async fn a_call_fails_when_the_leader_falls_silent_with_its_connections_open() {
     let endless = Endless::start(&cluster, leader, follower, long_deadline()).await;
     cluster.cuts.separate(&[leader], &cluster.all_but(&[leader]));
     let error = endless.error().await;
-    assert!(matches!(&error, CallError::Lost(why) if why.contains("no longer heard")), "{error}");
+    assert!(matches!(&error, CallError::Lost(_)), "{error}");
     cluster.at(leader).watch_leader().wait_for(|now| *now != Some(leader)).await.unwrap();
-}
-
-/// Opens this many endless calls at one leader, and returns that and their caller. On a busy machine
-/// a lease can lapse meanwhile, which rightly fails a call that is opening, or moves the lead.
-async fn open_calls(
-    cluster: &Cluster,
-    wanted: usize,
-) -> (NodeId, NodeId, Vec<JoinHandle<Result<Bytes, CallError>>>) {
-    let (tell, starts) = std::sync::mpsc::channel();
-    for (id, ledger) in cluster.running() {
-        let tell = tell.clone();
-        ledger.serve_calls(move |request| {
-            _ = tell.send((request, id));
-            std::future::pending()
-        });
-    }
-    let (mut leader, mut follower) = roles(cluster).await;
-    let (mut calls, mut served_by) = (HashMap::<Bytes, JoinHandle<_>>::new(), HashMap::new());
-    let mut requests = (0_u32..).map(|it| Bytes::from(it.to_string()));
-    eventually("all calls run at one leader", || {
-        served_by.extend(starts.try_iter());
-        let leader_now = cluster.at(follower).status().leader?;
-        if leader_now != leader {
-            calls.drain().for_each(|(_, call)| call.abort());
-            (leader, follower) = (leader_now, cluster.all_but(&[leader_now])[0]);
-        }
-        let strays = calls.iter().filter(|it| served_by.get(it.0).is_some_and(|&id| id != leader));
-        strays.for_each(|(_, call)| call.abort());
-        for (_, ended) in calls.extract_if(|_, call| call.is_finished()) {
-            use CallError::{IsLeader, Lost, NoLeader};
-            let result = ended.now_or_never().and_then(Result::ok);
-            assert!(
-                matches!(result, None | Some(Err(NoLeader | IsLeader | Lost(_)))),
-                "{result:?}"
-            );
-        }
-        let running = calls.keys().filter(|it| served_by.get(*it) == Some(&leader)).count();
-        // They begin ten at a time, since all their handshakes at once can cost the leader its place.
-        for request in requests.by_ref().take(wanted.min(running + 10).saturating_sub(calls.len()))
-        {
-            let (caller, sent) = (cluster.at(follower).clone(), request.clone());
-            let call = async move { caller.call_leader(sent, long_deadline()).await };
-            calls.insert(request, tokio::spawn(call));
-        }
-        (running == wanted).then_some(())
-    })
-    .await;
-    (leader, follower, calls.into_values().collect())
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn many_open_calls_end_once_a_silent_leader_has_a_successor() {
-    let cluster = Cluster::new(5).await;
-    let (leader, follower, calls) = open_calls(&cluster, 300).await;
-    cluster.cuts.separate(&[leader], &cluster.all_but(&[leader]));
-    let mut seen = cluster.at(follower).watch_leader();
-    seen.wait_for(|now| now.is_some_and(|id| id != leader)).await.unwrap();
-    let elected = Instant::now();
-    let results = try_join_all(calls).await.unwrap();
-    assert!(results.iter().all(|result| matches!(result, Err(CallError::Lost(_)))));
-    // The allowance for a busy leader would be half a minute.
-    assert!(elected.elapsed() < Duration::from_secs(10));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -279,7 +133,7 @@ async fn a_call_fails_when_its_caller_cannot_be_heard() {
     let cluster = Cluster::new(5).await;
     let (leader, follower) = roles(&cluster).await;
     serve_own_id(&cluster);
-    let call = || cluster.at(follower).call_leader(Bytes::new(), long_deadline());
+    let call = || cluster.at(follower).call_peer(leader, Bytes::new(), long_deadline());
     call().await.unwrap();
     // Only the request is lost, so the leader's heartbeats go on.
     cluster.cuts.cut(&[follower], &[leader]);
@@ -325,7 +179,8 @@ async fn saves_go_on_while_two_hundred_calls_run_and_each_gets_its_own_megabyte(
     let followers = cluster.all_but(&[leader]);
     let calls = join_all((0..CALLS).map(async |number| {
         let caller = cluster.at(followers[number % followers.len()]);
-        let reply = caller.call_leader(vec![number as u8].into(), long_deadline()).await.unwrap();
+        let reply =
+            caller.call_peer(leader, vec![number as u8].into(), long_deadline()).await.unwrap();
         assert!(reply == vec![number as u8; 1 << 20]);
     }));
     let saves = async {
@@ -361,7 +216,7 @@ async fn a_handler_that_blocks_its_runtime_holds_up_no_save() {
         thread
     };
     let (_, thread) =
-        tokio::join!(cluster.at(follower).call_leader(Bytes::new(), long_deadline()), saves);
+        tokio::join!(cluster.at(follower).call_peer(leader, Bytes::new(), long_deadline()), saves);
     own.shutdown_background();
     assert_eq!(thread.as_deref(), Some("handler"));
 }
@@ -369,16 +224,188 @@ async fn a_handler_that_blocks_its_runtime_holds_up_no_save() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_delay_between_queriers_applies_to_calls_and_saves() {
     let cluster = Cluster::new(5).await;
-    let (_, follower) = roles(&cluster).await;
+    let (leader, follower) = roles(&cluster).await;
     serve_own_id(&cluster);
     let delay = Duration::from_millis(25);
     cluster.cuts.set_delay(delay);
     for _ in 0..2 {
         let began = Instant::now();
-        cluster.at(follower).call_leader(Bytes::new(), long_deadline()).await.unwrap();
+        cluster.at(follower).call_peer(leader, Bytes::new(), long_deadline()).await.unwrap();
         assert!(began.elapsed() >= 2 * delay);
     }
     let began = Instant::now();
     cluster.save(follower, 0..1).await;
     assert!(began.elapsed() >= 4 * delay, "to the leader, to its followers, and back twice");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_queriers_call_and_tell_each_other_with_no_leader() {
+    let mut cluster = Cluster::new(5).await;
+    cluster.stop(&[3, 4, 5]).await;
+    let (sender, mut told) = tokio::sync::mpsc::unbounded_channel();
+    cluster.at(2).listen(move |from, message| sender.send((from, message)).unwrap());
+    cluster.at(2).serve_calls(async |request| request);
+    while told.is_empty() {
+        cluster.at(1).tell(2, "here".into()).await;
+    }
+    assert_eq!(told.recv().await, Some((1, "here".into())));
+    assert_eq!(cluster.at(1).call_peer(2, "?".into(), long_deadline()).await, Ok("?".into()));
+
+    cluster.cuts.cut(&[2], &[1]);
+    for silent_or_down in [2, 3] {
+        let reply = cluster.at(1).call_peer(silent_or_down, "?".into(), long_deadline()).await;
+        assert!(matches!(reply, Err(CallError::Lost(_))), "{reply:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn many_open_calls_end_once_a_silent_leader_has_a_successor() {
+    const CALLS: usize = 300;
+    let cluster = Cluster::new(5).await;
+    let (leader, follower) = roles(&cluster).await;
+    let started = Arc::new(AtomicUsize::new(0));
+    cluster.at(leader).serve_calls({
+        let started = started.clone();
+        move |_| {
+            started.fetch_add(1, SeqCst);
+            std::future::pending()
+        }
+    });
+    // They begin ten at a time, since all their handshakes at once can cost the leader its place.
+    let call = async |number: usize| {
+        let is_due = || (started.load(SeqCst) + 10 > number).then_some(());
+        eventually("the earlier calls run", is_due).await;
+        cluster.at(follower).call_peer(leader, Bytes::new(), long_deadline()).await
+    };
+    let freeze = async {
+        eventually("all calls run", || (started.load(SeqCst) == CALLS).then_some(())).await;
+        cluster.cuts.separate(&[leader], &cluster.all_but(&[leader]));
+        let mut seen = cluster.at(follower).watch_leader();
+        seen.wait_for(|now| now.is_some_and(|id| id != leader)).await.unwrap();
+        Instant::now()
+    };
+    let (results, elected) = tokio::join!(join_all((0..CALLS).map(call)), freeze);
+    assert!(results.iter().all(|result| matches!(result, Err(CallError::Lost(_)))));
+    assert!(elected.elapsed() < Duration::from_secs(10));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn calls_that_queue_at_a_busy_querier_end_when_it_later_falls_silent() {
+    let cluster = Cluster::new(3).await;
+    // Nothing drives this runtime, so the calls get no reply while the pulses go on.
+    let stalled = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    {
+        let _entered = stalled.enter();
+        cluster.at(2).serve_calls(async |request| request);
+    }
+    let call = async |number: u32| {
+        tokio::time::sleep(number * Duration::from_millis(20)).await;
+        cluster.at(1).call_peer(2, Bytes::new(), long_deadline()).await
+    };
+    let freeze = async {
+        tokio::time::sleep(Duration::from_secs(8)).await;
+        cluster.cuts.separate(&[2], &[1, 3]);
+        Instant::now()
+    };
+    let (results, frozen) = tokio::join!(join_all((0..300).map(call)), freeze);
+    stalled.shutdown_background();
+    assert!(results.iter().all(|result| matches!(result, Err(CallError::Lost(_)))));
+    assert!(frozen.elapsed() < Duration::from_secs(20));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_call_fails_when_its_link_is_cut_in_the_middle_of_a_reply() {
+    let cluster = Cluster::new(3).await;
+    let started = Arc::new(AtomicUsize::new(0));
+    cluster.at(2).serve_calls({
+        let started = started.clone();
+        move |_| {
+            started.fetch_add(1, SeqCst);
+            std::future::pending()
+        }
+    });
+    let mut call = std::pin::pin!(cluster.at(1).call_peer(2, Bytes::new(), long_deadline()));
+    tokio::select! {
+        result = &mut call => panic!("{result:?}"),
+        () = eventually("the call runs", || (started.load(SeqCst) == 1).then_some(())) => {}
+    }
+    // The call is not polled meanwhile, so a message has begun to arrive, and is never read whole.
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    cluster.cuts.separate(&[2], &[1, 3]);
+    let result = call.await;
+    assert!(matches!(result, Err(CallError::Lost(_))), "{result:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_call_outlasts_a_freeze_that_deposes_the_leader() {
+    let cluster = Cluster::new(5).await;
+    let (leader, follower) = roles(&cluster).await;
+    let (old, successor) = (cluster.at(leader).clone(), cluster.all_but(&[leader, follower])[2]);
+    let (thaw, thawed) = std::sync::mpsc::channel();
+    let thawed = Arc::new(std::sync::Mutex::new(thawed));
+    cluster.at(leader).serve_calls(move |request| {
+        let (old, thawed) = (old.clone(), thawed.clone());
+        async move {
+            old.hand_over(successor).await;
+            tokio::task::block_in_place(|| thawed.lock().unwrap().recv().ok());
+            request
+        }
+    });
+    let mut call =
+        std::pin::pin!(cluster.at(follower).call_peer(leader, "?".into(), long_deadline()));
+    let mut seen = cluster.at(follower).watch_leader();
+    tokio::select! {
+        reply = &mut call => panic!("it ended before the thaw: {reply:?}"),
+        _ = seen.wait_for(|now| now.is_some_and(|id| id != leader)) => thaw.send(()).unwrap(),
+    }
+    assert_eq!(call.await, Ok("?".into()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_call_that_waits_its_turn_outlasts_an_election_while_other_calls_are_heard() {
+    const OTHERS: usize = 50;
+    let cluster = Cluster::new(5).await;
+    let (leader, follower) = roles(&cluster).await;
+    let (old, successor) = (cluster.at(leader).clone(), cluster.all_but(&[leader, follower])[2]);
+    let (seen, all) = (cluster.at(follower).watch_leader(), Arc::new(Barrier::new(OTHERS + 1)));
+    cluster.at(leader).serve_calls(move |request| {
+        let (old, mut seen, all) = (old.clone(), seen.clone(), all.clone());
+        async move {
+            all.wait().await;
+            if !request.is_empty() {
+                old.hand_over(successor).await;
+                seen.wait_for(|now| now.is_some_and(|id| id != leader)).await.unwrap();
+                // Its connection is silent meanwhile.
+                tokio::task::block_in_place(|| std::thread::sleep(Duration::from_secs(1)));
+            }
+            all.wait().await;
+            request
+        }
+    });
+    let call = async |number| {
+        let request = if number == 0 { "?" } else { "" };
+        let reply = cluster.at(follower).call_peer(leader, request.into(), long_deadline()).await;
+        assert_eq!(reply, Ok(request.into()));
+    };
+    join_all((0..=OTHERS).map(call)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_that_has_not_heard_its_quorum_lately_refuses_no_call() {
+    let cluster = Cluster::new(5).await;
+    let (leader, follower) = roles(&cluster).await;
+    serve_own_id(&cluster);
+    cluster.cuts.cut(&cluster.all_but(&[leader, follower]), &[leader]);
+    cluster.at(leader).watch_leader().wait_for(|now| *now != Some(leader)).await.unwrap();
+    let reply = cluster.at(follower).call_peer(leader, Bytes::new(), long_deadline()).await;
+    assert!(!matches!(reply, Err(CallError::Refused(_))), "{reply:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_handover_to_a_querier_that_is_down_ends_in_an_election() {
+    let mut cluster = Cluster::new(5).await;
+    let (leader, follower) = roles(&cluster).await;
+    cluster.stop(&[follower]).await;
+    cluster.at(leader).hand_over(follower).await;
+    cluster.save(leader, 0..3).await;
 }

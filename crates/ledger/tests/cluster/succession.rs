@@ -20,9 +20,8 @@ async fn a_leader_that_retires_finishes_the_calls_that_it_has_taken() {
             request
         }
     });
-    let call = tokio::spawn(async move {
-        caller.call_leader_patiently("?".into(), long_deadline(), &Notify::new()).await
-    });
+    let call =
+        tokio::spawn(async move { caller.call_peer(leader, "?".into(), long_deadline()).await });
     began.notified().await;
     cluster.at(leader).retire(long_deadline()).await;
     cluster.stop(&[leader]).await;

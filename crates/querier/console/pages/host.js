@@ -9,14 +9,8 @@ import { likelyMistakes, refusalView, statusBadge, warningsView } from "../parts
 import { findingsView } from "../parts/findings.js";
 import { pairs, TONES } from "../parts/fleet-detail.js";
 import { label } from "../parts/groups.js";
-<<<<<<< HEAD
-import { periodBadge, periodField } from "../parts/period.js";
-||||||| 9816bd34
-import { periodField } from "../parts/period.js";
-=======
 import { factsButton } from "../parts/hunt-form.js";
-import { periodField } from "../parts/period.js";
->>>>>>> draft
+import { periodBadge, periodField } from "../parts/period.js";
 import sentences from "../sentences.js";
 
 const REFRESH_MS = 10_000;

@@ -8,22 +8,23 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
-use tallyproof_ledger::{Change, Ledger, Revision, Row, Scan};
+use tallyproof_ledger::{Change, Changed, Ledger, Revision, Row, Scan};
 use tallyproof_protocol::{Asked, Collected, EarlierMatches, Prompt, Terms};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, MutexGuard};
 
 use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
 use crate::fleet::registry::Fleet;
 use crate::overlay::Overlay;
 use crate::refusal::Refusal;
-use crate::tables::{self, EARLIER_MATCHES, HANDED_IN_MATCHES, PUSHED_OUT};
+use crate::tables::{self, EARLIER_MATCHES, HANDED_IN_MATCHES, MATCHES_VERSION, PUSHED_OUT};
 use crate::write_behind::WriteBehind;
 use tallyproof_sketch::{Doubt, Warning};
 
-/// The leader also saves with each answer. The others read what it has saved this often.
+/// The sweeper also saves with each answer. The others read what it has saved this often.
 const SAVE_EVERY: Duration = Duration::from_secs(10);
 /// The whole memory may be more than one change can hold, and would hold up the saving of answers.
 const ROWS_PER_CHANGE: usize = 256;
@@ -95,12 +96,15 @@ pub struct SavedMatches {
     ledger: Ledger,
     overlay: Arc<Overlay>,
     read: Mutex<Read>,
-    /// What the ledger holds, for as long as this term lasts and so nobody else writes to it.
-    written: Mutex<Option<(u64, EarlierMatches)>>,
+    /// What the ledger holds, for as long as it has this version. Two queriers may both take
+    /// themselves for the sweeper, so each write expects the version that its writer knows.
+    written: Mutex<Written>,
+    news: AtomicU64,
     pub saves: WriteBehind,
 }
 
-<<<<<<< HEAD
+type Written = Option<(Option<Revision>, EarlierMatches)>;
+
 /// The rows that the protocol has been handed, as they were at this revision of the table.
 #[derive(Default)]
 struct Read {
@@ -110,8 +114,35 @@ struct Read {
 
 impl SavedMatches {
     pub fn new(ledger: Ledger, overlay: Arc<Overlay>) -> Self {
-        let (read, written, saves) = Default::default();
-        Self { ledger, overlay, read, written, saves }
+        let (read, written, news, saves) = Default::default();
+        Self { ledger, overlay, read, written, news, saves }
+    }
+
+    /// Grows whenever the protocol has been handed matches that another querier may have heard.
+    pub fn news(&self) -> u64 {
+        self.news.load(SeqCst)
+    }
+
+    /// Hands the protocol what other queriers have written to this one's copy of the ledger. That is
+    /// two small reads while this one is the only writer.
+    pub async fn take_news(&self) -> Result<(), Refusal> {
+        let written = self.written().await?;
+        if written.is_none() {
+            self.catch_up().await?;
+        }
+        self.take_handed_in().await.map(drop)
+    }
+
+    fn version(&self) -> Result<Option<Revision>, Refusal> {
+        Ok(self.ledger.get(MATCHES_VERSION, LATEST)?.map(|it| it.revision))
+    }
+
+    /// Also keeps this querier from writing meanwhile.
+    async fn written(&self) -> Result<MutexGuard<'_, Written>, Refusal> {
+        let mut written = self.written.lock().await;
+        let version = self.version()?;
+        written.take_if(|it| it.0 < version);
+        Ok(written)
     }
 
     /// Hands the protocol all that has changed in this querier's copy of the ledger.
@@ -120,41 +151,6 @@ impl SavedMatches {
         let revision = Some(*self.ledger.watch(EARLIER_MATCHES).borrow());
         if read.revision == revision {
             return Ok(());
-||||||| 9816bd34
-/// Has the leader save the questions whose matches have changed, a row for each.
-pub async fn save(ledger: Ledger, fleet: Arc<Fleet>, overlay: Arc<Overlay>) {
-    fleet.settled().await;
-    // What the ledger holds, for as long as nobody else can have written to it.
-    let mut saved = None;
-    loop {
-        let agreed_ms = ledger.agreed_time_ms();
-        overlay.tell(move |querier, _, _| querier.set_agreed_time(agreed_ms)).await;
-        tokio::time::sleep(SAVE_EVERY).await;
-        let term = ledger.status().term;
-        let known = saved.take().filter(|(of, _)| *of == term).map(|(_, it)| it);
-        if ledger.is_leader() {
-            match save_changes(&ledger, &overlay, known).await {
-                Ok(now) => saved = Some((term, now)),
-                Err(refusal) => tracing::debug!(refusal.reason, "cannot save the earlier matches"),
-            }
-=======
-/// Has the sweeper save the questions whose matches have changed, a row for each.
-pub async fn save(ledger: Ledger, fleet: Arc<Fleet>, overlay: Arc<Overlay>) {
-    fleet.settled().await;
-    // What the ledger holds, for as long as nobody else can have written to it.
-    let mut saved = None;
-    loop {
-        let agreed_ms = ledger.agreed_time_ms();
-        overlay.tell(move |querier, _, _| querier.set_agreed_time(agreed_ms)).await;
-        tokio::time::sleep(SAVE_EVERY).await;
-        let epoch = overlay.role.epoch();
-        let known = saved.take().filter(|(of, _)| *of == epoch).map(|(_, it)| it);
-        if overlay.role.is_mine() {
-            match save_changes(&ledger, &overlay, known).await {
-                Ok(now) => saved = Some((epoch, now)),
-                Err(refusal) => tracing::debug!(refusal.reason, "cannot save the earlier matches"),
-            }
->>>>>>> draft
         }
         let (ledger, old) = (self.ledger.clone(), read.rows.clone());
         let compare = move || {
@@ -185,11 +181,12 @@ pub async fn save(ledger: Ledger, fleet: Arc<Fleet>, overlay: Arc<Overlay>) {
             let some = some.into();
             self.overlay.tell(|querier, _, _| querier.restore_matches(some)).await;
         }
+        self.news.fetch_add(1, SeqCst);
         *read = Read { revision, rows: rows.into() };
         Ok(())
     }
 
-    /// Has the leader save the questions whose matches have changed, and the others read them.
+    /// Has the sweeper save the questions whose matches have changed, and the others read them.
     pub async fn follow(self: Arc<Self>, fleet: Arc<Fleet>) {
         fleet.settled().await;
         let mut handed_in = self.ledger.watch(HANDED_IN_MATCHES);
@@ -204,7 +201,7 @@ pub async fn save(ledger: Ledger, fleet: Arc<Fleet>, overlay: Arc<Overlay>) {
         );
     }
 
-    /// What this querier remembers of a question, for the leader.
+    /// What this querier remembers of a question, for the sweeper.
     pub async fn to_hand_in(&self, prompt: Prompt) -> Option<Vec<u8>> {
         let terms = Terms::from(&prompt.options);
         let asked =
@@ -227,23 +224,25 @@ pub async fn save(ledger: Ledger, fleet: Arc<Fleet>, overlay: Arc<Overlay>) {
         self.overlay
             .tell(|querier, _, _| asked.into_iter().for_each(|it| querier.add_matches(it)))
             .await;
+        self.news.fetch_add(1, SeqCst);
         Ok(Some(rows.iter().fold(Change::new(), |all, it| all.delete(HANDED_IN_MATCHES, &it.key))))
     }
 
     async fn save_or_read(&self) -> Result<(), Refusal> {
         let Self { ledger, overlay, .. } = self;
-        let (now_ms, term) = (tell_the_time(ledger, overlay).await, ledger.status().term);
-        if !ledger.is_leader() {
+        let now_ms = tell_the_time(ledger, overlay).await;
+        if !overlay.role.is_mine() {
             return self.catch_up().await;
         }
-        let mut written = self.written.lock().await;
-        let old = match written.take() {
-            Some((of, old)) if of == term => old,
-            _ => {
+        let mut written = self.written().await?;
+        let (mut version, old) = match written.take() {
+            Some(written) => written,
+            None => {
                 ledger.sync(ledger_deadline()).await?;
+                let version = self.version()?;
                 self.catch_up().await?;
                 let rows = self.read.lock().await.rows.clone();
-                Vec::from_iter(rows.values().map(|it| it.1.clone()))[..].into()
+                (version, Vec::from_iter(rows.values().map(|it| it.1.clone()))[..].into())
             }
         };
         let taken = self.take_handed_in().await?;
@@ -255,9 +254,13 @@ pub async fn save(ledger: Ledger, fleet: Arc<Fleet>, overlay: Arc<Overlay>) {
             Ok::<_, Refusal>(changes.into_iter().chain(trim(&shared, now_ms)?).chain(taken))
         };
         for change in run_blocking(plan).await? {
-            ledger.change(change, ledger_deadline()).await?;
+            let change = change.expect(MATCHES_VERSION, LATEST, version);
+            match ledger.change(change.put(MATCHES_VERSION, LATEST, ""), ledger_deadline()).await? {
+                Changed::Done(revision) => version = Some(revision),
+                Changed::Conflict => return Err(Refusal::unavailable("another has saved matches")),
+            }
         }
-        *written = Some((term, now));
+        *written = Some((version, now));
         Ok(())
     }
 }

@@ -94,20 +94,8 @@ impl Pipeline {
         let mut checking = pin!(async {
             match self.look_up(&request, request.halfway()).await {
                 Key::Used(earlier) => Some(replay(&request, earlier)),
-<<<<<<< HEAD
-                Key::Unchecked => {
-                    Some(Err(Refusal::unavailable(KEY_UNCHECKED).coded(RefusalCode::NoMajority)))
-                }
-                Key::Free => None,
-||||||| 9816bd34
-                Key::Unchecked => Some(Err(Refusal::unavailable(KEY_UNCHECKED))),
-                Key::Free => None,
-=======
-                Key::Unchecked if request.must_be_saved() => {
-                    Some(Err(Refusal::unavailable(KEY_UNCHECKED)))
-                }
+                Key::Unchecked if request.must_be_saved() => Some(Err(key_unchecked())),
                 Key::Free | Key::Unchecked => None,
->>>>>>> draft
             }
         });
         let mut answering = pin!(async {
@@ -145,14 +133,6 @@ impl Pipeline {
     }
 
     async fn collect_and_catch_up(&self, request: &Request) -> Result<Counted, Refusal> {
-        // A querier that is cut off would sweep alone for an answer that it may not give. If its
-        // links came back meanwhile, the fleet would serve that sweep beside the sweeper's.
-        if request.must_be_saved() && !self.ledger.is_well_connected() {
-            let synced = self.sync_since(request.received, request.halfway());
-            if timeout_at(request.halfway().into(), synced).await != Ok(true) {
-                return Err(Refusal::unavailable(KEY_UNCHECKED));
-            }
-        }
         let mut collecting = pin!(self.collect(request));
         let mut syncing = pin!(self.trust.catches_up(request.received, request.deadline));
         tokio::select! {
@@ -174,10 +154,10 @@ impl Pipeline {
         }
         // A sweep that could not be saved would only be in the real sweeper's way.
         if request.must_be_saved()
-            && self.sweeper.is_cut_off()
-            && !self.sync_since(request.received, request.halfway()).await
+            && !self.sweeper.is_in_reach()
+            && !self.trust.catches_up(request.received, request.halfway()).await
         {
-            return Err(Refusal::unavailable(KEY_UNCHECKED));
+            return Err(key_unchecked());
         }
         let place = self.admission.admit(&request.asker).ok_or_else(Refusal::overloaded)?;
         let (held, name) = (place.others_held, request.asker.clone());
@@ -197,7 +177,7 @@ impl Pipeline {
         let (prompt, lists) = self.with_lists(request, &questions).await?;
         let facts_age_s = tallyproof_facts::max_age_s(questions.iter().flat_map(Question::facts));
         let kept = KEPT_FOR_SAVING.min(allowed / 5);
-        // A busy leader's reply may take most of the time for saving, since none is left to ask again.
+        // A busy sweeper's reply may take most of the time for saving, since none is left to ask again.
         let times = (request.deadline - kept, request.deadline - kept / 4);
         // On the heap, since it is large, and the futures that hold it are copied on the stack.
         let asked = Box::pin(self.sweeper.count((&prompt, request.scoped_key()), asker, times));
@@ -236,7 +216,7 @@ impl Pipeline {
     }
 
     pub async fn save(&self, request: &Request, counted: Counted) -> Result<Bytes, Refusal> {
-        let (is_current, Counted { mut answer, evidence, .. }) = (counted.is_current(), counted);
+        let (is_current, Counted { mut answer, evidence }) = (counted.is_current(), counted);
         let collected = Instant::now();
         answer.asked_by = Some(request.asker.clone());
         answer.saved = true;
@@ -292,21 +272,9 @@ impl Pipeline {
             saving_ms = saving.as_millis() as u64,
             "answered"
         );
-<<<<<<< HEAD
-        match request.idempotency_key {
-            Some(_) if !answer.saved => {
-                Err(Refusal::unavailable(NOT_SAVED).coded(RefusalCode::NotSaved))
-            }
-            _ => Ok(reply),
-||||||| 9816bd34
-        match request.idempotency_key {
-            Some(_) if !answer.saved => Err(Refusal::unavailable(NOT_SAVED)),
-            _ => Ok(reply),
-=======
         match request.must_be_saved() && !answer.saved {
-            true => Err(Refusal::unavailable(NOT_SAVED)),
+            true => Err(Refusal::unavailable(NOT_SAVED).coded(RefusalCode::NotSaved)),
             false => Ok(reply),
->>>>>>> draft
         }
     }
 
@@ -317,30 +285,6 @@ impl Pipeline {
             Err(_) => Key::Unchecked,
         }
     }
-<<<<<<< HEAD
-||||||| 9816bd34
-
-    /// Whether this querier has lost its majority. The ledger's status is slow to show a partition, so
-    /// a querier that seems ready confirms it with a sync. A request with a key has just synced, to
-    /// check the key.
-    async fn is_cut_off(&self, request: &Request) -> bool {
-        let is_unproven = request.idempotency_key.is_none();
-        // A question may be refused after its halfway point, and a sync with no time always fails.
-        let until = request.halfway().max(Instant::now() + SYNC_WAIT).min(request.deadline);
-        !self.ledger.status().ready || is_unproven && self.ledger.sync(until).await.is_err()
-    }
-=======
-
-    /// Whether this querier has lost its majority. The ledger's status is slow to show a partition, so
-    /// a querier that seems ready confirms it with a sync. A request with a key has just synced, to
-    /// check the key.
-    async fn is_cut_off(&self, request: &Request) -> bool {
-        let is_unproven = !request.must_be_saved();
-        // A question may be refused after its halfway point, and a sync with no time always fails.
-        let until = request.halfway().max(Instant::now() + SYNC_WAIT).min(request.deadline);
-        !self.ledger.status().ready || is_unproven && self.ledger.sync(until).await.is_err()
-    }
->>>>>>> draft
 }
 
 /// What is known of a request's idempotency key.
@@ -365,6 +309,10 @@ fn if_same_options(request: &Request, saved: Bytes) -> Result<Bytes, Refusal> {
     let answer = serde_json::from_slice::<Answer>(&saved);
     let is_same = answer.is_ok_and(|answer| answer.options() == request.prompt.options);
     is_same.then_some(saved).ok_or_else(key_taken)
+}
+
+fn key_unchecked() -> Refusal {
+    Refusal::unavailable(KEY_UNCHECKED).coded(RefusalCode::NoMajority)
 }
 
 fn key_taken() -> Refusal {

@@ -1,8 +1,8 @@
 //! Whether what this querier knows of the fleet is what the ledger knows.
 //!
-//! A sweeper catches up when its epoch begins, and a sync beside each sweep shows what it has missed
-//! since. Any other querier that sweeps catches up meanwhile, and its answer is held against what it
-//! then knows.
+//! The sweeper need not be the ledger's leader, so its copy may be behind. Every sweep, at any querier,
+//! is therefore held against a sync that began after its question was asked, and that can only widen
+//! its answer. `journal/what-a-sweeper-must-know.md` lists what must come that way.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -10,18 +10,12 @@ use std::time::{Duration, Instant};
 use futures_util::FutureExt;
 use futures_util::future::{OptionFuture, join};
 use tallyproof_api::notice::{START_ANYWAY_AFTER, longest_retry};
-use tallyproof_ledger::{Change, Ledger};
-use tallyproof_presence::State;
+use tallyproof_ledger::{Change, Ledger, Revision};
+use tallyproof_presence::{Silences, State};
 use tallyproof_protocol::{Collected, Prompt};
 use tallyproof_registry::AgentId;
-<<<<<<< HEAD
 use tallyproof_sketch::{Doubt, Warning};
-||||||| 9816bd34
-use tallyproof_sketch::{Answer, CANNOT_RULE_OUT, OUT_OF_TOUCH, Status};
-=======
-use tallyproof_sketch::{Answer, CANNOT_RULE_OUT, OUT_OF_TOUCH, Status};
 use tokio::sync::watch;
->>>>>>> draft
 use tokio::time::{sleep, sleep_until, timeout, timeout_at};
 
 use super::earlier_matches::SavedMatches;
@@ -33,17 +27,22 @@ use crate::fleet::presence::Presence;
 use crate::fleet::registry::Fleet;
 use crate::fleet::restore::mark::Mark;
 use crate::fleet::rollout::Rollout;
+use crate::indicators;
 use crate::overlay::{Overlay, unix_ms};
 use crate::refusal::Refusal;
-use crate::tables::{self, HANDED_IN_MATCHES, RESTORES, SETTLING};
+use crate::tables::{
+    self, DORMANT, HANDED_IN_MATCHES, INDICATOR_VERSION, RESTORES, SETTLING, SILENCES,
+};
 
 const JUST_BACK: &str = "The queriers have just come back from an outage. Hosts may have switched \
     on during it, so those that were off before it count as unheard for up to 80 seconds.";
 
 const ROW: &str = "until";
+/// Two queriers' words for the end of one settling differ by less than this.
+const SAME_END: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
-/// After an outage, the others get this long to tell the sweeper who asked them for leave to start.
+/// After an outage, the others get this long to tell the sweeper of it, and of who asked them for leave.
 const NEWCOMERS_PASSED_ON: Duration = Duration::from_millis(500);
 
 /// A slower write goes on beside the saving of the answer, which needs the time.
@@ -62,19 +61,34 @@ pub struct Standing {
     pub clones: Arc<Clones>,
     pub outsiders: Arc<Outsiders>,
     pub matches: Arc<SavedMatches>,
-    pub reign: Mutex<Reign>,
+    pub indicators_told: watch::Receiver<Revision>,
+    pub tenure: Mutex<Tenure>,
 }
 
 #[derive(Default)]
-pub struct Reign {
-    /// The epoch in which this querier caught up as the sweeper.
-    epoch: Option<u32>,
+pub struct Tenure {
+    /// When this querier last took up the sweeper's work.
+    since: Option<Period>,
+    /// The revisions of the hosts' states that the protocol has been given.
+    states: Option<[Revision; 2]>,
     /// When this querier last saw the ledger at work.
     worked_at: Option<Instant>,
     /// When the last outage ended, and by when every agent has repeated its notice.
     settling: Option<(Instant, Instant)>,
-    /// When the last outage ended, even if there was no lease to doubt.
+    /// When the last outage ended, even if there was no lease to doubt, or this querier started.
     back_at: Option<Instant>,
+}
+
+/// The sweeper's epoch, and the ledger's term. Agents may have been turned away when either changed.
+type Period = (u32, u64);
+
+/// What this querier went by when a sweep began.
+pub struct Prepared {
+    /// `None` unless it was the sweeper, and had caught up.
+    period: Option<Period>,
+    runs: Arc<Vec<u32>>,
+    matches_news: u64,
+    indicators: Revision,
 }
 
 /// What a sweep is held against.
@@ -82,19 +96,30 @@ pub struct Reign {
 pub struct Known {
     is_out_of_touch: bool,
     least_version: u32,
-    /// The hosts that are switched off, and those that are away, if the sweep may have had others.
-    absent: Option<[Arc<Vec<AgentId>>; 2]>,
+    has_new_indicators: bool,
+    /// The hosts that were switched off at the sync, and those that were away.
+    off: Arc<Vec<AgentId>>,
+    silences: Arc<Silences>,
     /// Those that give notice during the sweep count as switched off too.
     off_by_the_end: Option<watch::Receiver<Arc<Vec<AgentId>>>>,
+    /// By agent ID, the runs that the sweep took to have leave, and those that had it at the sync.
+    runs: [Arc<Vec<u32>>; 2],
     is_settling: bool,
     /// `None` if it is out of touch.
     pub outsiders: Option<outsiders::Known>,
 }
 
+impl Prepared {
+    pub fn is_caught_up(&self) -> bool {
+        self.period.is_some()
+    }
+}
+
 impl Known {
-    /// Whether the sweep went by an older registry than another querier may have used.
+    /// Whether the sweep went by an older registry than another querier may have used, or asked about
+    /// an indicator that may already have been replaced.
     pub fn outdates(&self, collected: &Collected) -> bool {
-        collected.registry_version() < self.least_version
+        collected.registry_version() < self.least_version || self.has_new_indicators
     }
 
     /// For a sweep that the last sweeper began, under the version that was then in force.
@@ -105,10 +130,15 @@ impl Known {
     /// Counts a host as unheard unless it is known to be absent, and returns any warning.
     pub fn apply(self, collected: &mut Collected) -> Option<Warning> {
         let is_outdated = self.outdates(collected);
-        let later = self.off_by_the_end.map(|it| it.borrow().clone()).unwrap_or_default();
-        let has_doubted = self
-            .absent
-            .is_some_and(|[off, away]| collected.keep_absent(&[&off[..], &later].concat(), &away));
+        let later = self.off_by_the_end.as_ref().map(|it| it.borrow().clone());
+        let off = match later.filter(|it| !Arc::ptr_eq(it, &self.off)) {
+            Some(later) => Arc::new([&self.off[..], &later].concat()),
+            None => self.off.clone(),
+        };
+        let away = Vec::from_iter(self.silences.in_state(State::Away));
+        let has_doubted = collected.keep_absent(&off, &away);
+        let replaced = self.replaced_runs().filter(|&(agent, run)| collected.run_of(agent) == run);
+        collected.take_no_denial_from(&Vec::from_iter(replaced.map(|it| it.0)));
         if is_outdated {
             collected.cut_short();
         }
@@ -119,73 +149,49 @@ impl Known {
             }
         }
     }
+
+    /// The runs that had lost their leave before this querier's copy showed that.
+    fn replaced_runs(&self) -> impl Iterator<Item = (AgentId, u32)> {
+        let [before, after] = &self.runs;
+        let after = if Arc::ptr_eq(before, after) { &[] } else { &after[..] };
+        let both = (0..).map(AgentId).zip(before.iter().zip(after));
+        both.filter(|(_, (old, new))| old != new).map(|(agent, (&old, _))| (agent, old))
+    }
 }
 
-<<<<<<< HEAD
 /// The warning on an answer whose querier could not confirm what it knows of the fleet.
 pub fn out_of_touch() -> Warning {
     Doubt::NoMajority.saying(
         "This querier was out of touch with the others. Hosts may have enrolled or switched on \
          without its knowing, so the answer is not saved. Ask another querier.",
     )
-||||||| 9816bd34
-/// For an answer that was made out of touch. Its matches stand, but any other host may have a clone
-/// or new labels that only the others know of. Its evidence does not show that, and is never given out.
-pub fn rule_nothing_out(answer: &mut Answer) {
-    answer.allow_for_every_host();
-    if answer.count == Some(0) {
-        answer.likely_interval = answer.interval;
-        if answer.status == Status::Verified {
-            (answer.status, answer.reason) = (Status::Incomplete, Some(CANNOT_RULE_OUT.into()));
-        }
-    }
-=======
-/// For an answer that was made out of touch. Its matches stand, but any other host may have a clone
-/// or new labels that only the others know of, and any number may have enrolled. Its evidence does not
-/// show that, and is never given out.
-pub fn rule_nothing_out(answer: &mut Answer) {
-    answer.allow_for_any_number();
-    if answer.count == Some(0) {
-        answer.likely_interval = answer.interval;
-        if answer.status == Status::Verified {
-            (answer.status, answer.reason) = (Status::Incomplete, Some(CANNOT_RULE_OUT.into()));
-        }
-    }
->>>>>>> draft
 }
 
 impl Standing {
     /// Catches up on becoming the sweeper, so that questions need not wait for that.
     pub async fn follow(self: Arc<Self>) {
         self.fleet.settled().await;
-        let (mut leaders, mut saved) = (self.ledger.watch_leader(), None);
-<<<<<<< HEAD
+        let (mut leaders, mut sweepers) = (self.ledger.watch_leader(), self.overlay.role.watch());
         let mut restores = self.ledger.watch(RESTORES);
-||||||| 9816bd34
-=======
-        let mut sweepers = self.overlay.role.watch();
->>>>>>> draft
         loop {
-            let leader = *leaders.borrow_and_update();
+            let (leader, is_sweeper) = (*leaders.borrow_and_update(), self.overlay.role.is_mine());
             // A ledger may find out at any time that it was rolled back.
-            if restores.borrow_and_update().has_changed() && self.ledger.is_leader() {
+            if restores.borrow_and_update().has_changed() && is_sweeper {
                 self.allow_for_lost_leave().await.ok();
             }
-            self.prepare(ledger_deadline()).await;
+            let is_caught_up = self.prepare(ledger_deadline()).await.is_caught_up();
             // After a pause, the leader that this querier knows of may be long gone.
             let is_recent =
-                self.reign().worked_at.is_some_and(|at| at.elapsed() < START_ANYWAY_AFTER);
-            let works = leader.is_some()
-                && (is_recent || self.ledger.sync(ledger_deadline()).await.is_ok());
-            if works && (self.epoch_led().is_some() || !self.overlay.role.is_mine()) {
+                self.tenure().worked_at.is_some_and(|at| at.elapsed() < START_ANYWAY_AFTER);
+            if leader.is_some() && (is_recent || self.ledger.sync(ledger_deadline()).await.is_ok())
+            {
                 self.note_working();
-            }
-            if works && self.epoch_led().is_some() {
-                let settling = self.reign().settling;
-                if settling != saved && self.save_settling(settling).await.is_ok() {
-                    saved = settling;
+                if self.is_in_charge() {
+                    self.save_settling().await.ok();
                 }
-                self.clones.tidy().await.ok();
+                if is_caught_up {
+                    self.clones.tidy().await.ok();
+                }
             }
             tokio::select! {
                 _ = timeout(LOOK_EVERY, leaders.changed()) => {}
@@ -194,73 +200,92 @@ impl Standing {
         }
     }
 
-<<<<<<< HEAD
-    /// Has a new leader catch up, and tells the protocol who is in doubt. Returns the term if this
-    /// querier leads, and has caught up.
-    pub async fn prepare(&self, by: Instant) -> Option<u64> {
-        if self.ledger.is_leader() && self.term_led().is_none() {
-||||||| 9816bd34
-    /// Has a new leader catch up. Returns its term if it leads, and has done so.
-    pub async fn prepare(&self, by: Instant) -> Option<u64> {
-        if self.ledger.is_leader() && self.term_led().is_none() {
-=======
-    /// Has a new sweeper catch up. Returns its epoch if this querier is the sweeper, and has done so.
-    pub async fn prepare(&self, by: Instant) -> Option<u32> {
-        if self.overlay.role.is_mine() && self.epoch_led().is_none() {
->>>>>>> draft
-            timeout_at(by.into(), self.catch_up(by)).await.ok();
+    /// Has a new sweeper catch up, and tells the protocol who is in doubt.
+    pub async fn prepare(&self, by: Instant) -> Prepared {
+        if self.overlay.role.is_mine() && self.period_held().is_none() {
+            let catch_up = async {
+                self.ledger.sync(by).await?;
+                self.take_up().await
+            };
+            timeout_at(by.into(), catch_up).await.ok();
         }
-<<<<<<< HEAD
-        let doubted = self.clones.doubts(Instant::now()).hosts().collect();
-        self.overlay.tell(|querier, _, _| querier.set_doubted(doubted)).await;
-        self.term_led()
-||||||| 9816bd34
-        self.term_led()
-=======
-        self.epoch_led()
->>>>>>> draft
+        let (runs, matches_news) = (self.leases.runs(), self.matches.news());
+        let indicators = *self.indicators_told.borrow();
+        self.tell_doubts().await;
+        Prepared { period: self.period_held(), runs, matches_news, indicators }
     }
 
-    /// Run it beside a sweep. `led` is what [`Self::prepare`] returned before that began.
-    pub async fn confirm(&self, led: Option<u32>, by: Instant) -> Known {
+    /// Run it beside a sweep, which began after `prepared`.
+    pub async fn confirm(&self, prompt: &Prompt, prepared: &Prepared, by: Instant) -> Known {
         let confirm = async {
-            let off_before = self.leases.switched_off().borrow().clone();
-            if led.is_some() {
-                self.ledger.sync(by).await?;
+            self.ledger.sync(by).await?;
+            let least_version = match prepared.period {
+                Some(period) if Some(period) == self.period_held() => {
+                    self.read_news().await.map(|()| 0)
+                }
+                _ => self.take_up().await,
+            }?;
+            self.tell_doubts().await;
+            let indicators = *self.ledger.watch(INDICATOR_VERSION).borrow();
+            let has_new_indicators =
+                indicators > prepared.indicators && indicators::are_read_by(prompt);
+            if has_new_indicators {
+                self.indicators_told.clone().wait_for(|&it| it >= indicators).await.ok();
             }
-            let mut known = match led.is_some() && led == self.epoch_led() {
-                true => self.known_since(&off_before).await?,
-                false => self.catch_up(by).await?,
-            };
-            let settling = self.reign().settling.filter(|(_, until)| Instant::now() < *until);
-            if let Some((since, _)) = settling {
-                let off = self.leases.switched_off_since(since);
-                known.off_by_the_end = None;
-                (known.absent, known.is_settling) = (Some([off.into(), self.away()]), true);
-            }
-            known.outsiders = Some(self.outsiders.refresh().await?);
-            Ok::<_, Refusal>(known)
+            let off = self.leases.switched_off().borrow().clone();
+            Ok::<_, Refusal>(Known {
+                least_version,
+                has_new_indicators,
+                off,
+                silences: self.presence.silences(),
+                off_by_the_end: Some(self.leases.switched_off()),
+                runs: [prepared.runs.clone(), self.leases.runs()],
+                outsiders: Some(self.outsiders.refresh().await?),
+                ..Known::default()
+            })
         };
-        if let Ok(Ok(known)) = timeout_at(by.into(), confirm).await {
-            let back_at = self.reign().back_at;
-            if let Some(back_at) = back_at {
-                sleep_until(by.min(back_at + NEWCOMERS_PASSED_ON).into()).await;
-            }
+        if let Ok(Ok(known)) = timeout_at(by.into(), confirm).await
+            && let Ok(known) = self.allow_for_an_outage(known, by).await
+        {
             return known;
         }
-        Known { is_out_of_touch: true, absent: Some(<_>::default()), ..Known::default() }
+        Known { is_out_of_touch: true, ..Known::default() }
     }
 
-<<<<<<< HEAD
+    /// Whether earlier matches have come from other queriers, perhaps too late for a sweep.
+    pub fn has_new_matches_since(&self, prepared: &Prepared) -> bool {
+        self.matches.news() != prepared.matches_news
+    }
+
+    async fn allow_for_an_outage(&self, known: Known, by: Instant) -> Result<Known, Refusal> {
+        let back_at = self.tenure().back_at;
+        if let Some(back_at) = back_at {
+            sleep_until(by.min(back_at + NEWCOMERS_PASSED_ON).into()).await;
+        }
+        let left = self.saved_settling()?.min(retried_within(self.longest_retry()));
+        if left > self.own_settling() + SAME_END || self.own_settling().is_zero() {
+            self.tenure().settle(Instant::now(), left);
+        }
+        let settling = self.tenure().settling.filter(|(_, until)| Instant::now() < *until);
+        let Some((since, _)) = settling else { return Ok(known) };
+        let off = self.leases.switched_off_since(since).into();
+        Ok(Known { off, off_by_the_end: None, is_settling: true, ..known })
+    }
+
+    async fn tell_doubts(&self) {
+        let doubted = self.clones.doubts(Instant::now()).hosts().collect();
+        self.overlay.tell(|querier, _, _| querier.set_doubted(doubted)).await;
+    }
+
     /// Begins to save what this querier's sweeps have shown of each host. The future resolves once
-    /// the next leader would know that, or the ledger has proved slow. Any other querier hands it in.
+    /// the next sweeper would know that, or the ledger has proved slow. Any other querier hands it in.
     pub fn pass_on(
         self: &Arc<Self>,
         prompt: &Prompt,
         known: &Known,
         by: Instant,
     ) -> impl Future<Output = ()> + use<> {
-        let handed_in = (known.is_out_of_touch || self.term_led().is_none())
+        let handed_in = (known.is_out_of_touch || self.period_held().is_none())
             .then(|| tokio::spawn(self.clone().hand_in(prompt.clone())));
         let saved = join(self.clones.strays.saves.flush(), self.matches.saves.flush());
         let both = join(saved, OptionFuture::from(handed_in));
@@ -274,55 +299,34 @@ impl Standing {
         }
     }
 
-    /// Gives the protocol all that the ledger has. The last leader may have
-||||||| 9816bd34
-    /// Gives the protocol all that the ledger has. The last leader may have
-=======
-    /// Unless the sweeper leads the ledger too, hosts may have switched on just before its copy showed that.
-    async fn known_since(&self, off_before: &Arc<Vec<AgentId>>) -> Result<Known, Refusal> {
-        if self.ledger.is_leader() {
-            return Ok(Known::default());
-        }
-        self.leases.refresh().await?;
-        let off = self.leases.switched_off().borrow().clone();
-        let absent = (!Arc::ptr_eq(&off, off_before)).then(|| [off, self.away()]);
-        Ok(Known { absent, off_by_the_end: Some(self.leases.switched_off()), ..Known::default() })
-    }
-
-    /// Gives the protocol all that the ledger has. The last sweeper may have
->>>>>>> draft
-    /// used any version of the registry, so none waits out its grace.
-    async fn catch_up(&self, by: Instant) -> Result<Known, Refusal> {
-        let epoch = self.overlay.role.own_epoch();
-        self.ledger.sync(by).await?;
+    /// Goes on from where any other querier may have been, as this one's copy of the ledger has it. That
+    /// may have used any version of the registry, so none waits out its grace. Returns the newest.
+    async fn take_up(&self) -> Result<u32, Refusal> {
+        let period = self.period();
         let least_version = self.rollout.hurry().await;
-        self.leases.refresh().await?;
-        self.leases.tell_runs(&self.overlay).await;
+        self.read_news().await?;
         self.allow_for_lost_leave().await?;
-        self.presence.refresh().await?;
         self.clones.take_over().await?;
-<<<<<<< HEAD
-        self.matches.catch_up().await?;
-        let leads = self.ledger.is_leader() && self.ledger.status().term == term;
-||||||| 9816bd34
-        let leads = self.ledger.is_leader() && self.ledger.status().term == term;
-=======
->>>>>>> draft
-        self.note_working();
-        let until_ms: Option<u64> = tables::get(&self.ledger, SETTLING, ROW)?;
-        let left = Duration::from_millis(until_ms.unwrap_or(0).saturating_sub(unix_ms()));
-        self.reign().settle(Instant::now(), left.min(retried_within(self.longest_retry())));
-        // Leases end at any moment, so the list is read only after deciding whether to doubt it.
         let off = self.leases.switched_off();
-        let absent = Some([off.borrow().clone(), self.away()]);
         self.overlay
             .tell(move |querier, _, _| querier.set_switched_off(off.borrow().clone()))
             .await;
-        if epoch.is_some() && epoch == self.overlay.role.own_epoch() {
-            self.reign().epoch = epoch;
+        self.tenure().since = period;
+        Ok(least_version)
+    }
+
+    /// Gives the protocol what a sync has brought. Each step is skipped unless its table has changed.
+    async fn read_news(&self) -> Result<(), Refusal> {
+        self.leases.refresh().await?;
+        self.leases.tell_runs(&self.overlay).await;
+        let states = Some([SILENCES, DORMANT].map(|it| *self.ledger.watch(it).borrow()));
+        if self.tenure().states != states {
+            self.presence.refresh().await?;
+            self.tenure().states = states;
         }
-        let off_by_the_end = Some(self.leases.switched_off());
-        Ok(Known { least_version, absent, off_by_the_end, ..Known::default() })
+        self.matches.take_news().await?;
+        self.note_working();
+        Ok(())
     }
 
     /// After a restore, a host that has started since the backup would fail what it does not match,
@@ -345,48 +349,66 @@ impl Standing {
         Ok(())
     }
 
-    /// Tells the next sweeper, which may have started too late to know of the outage.
-    async fn save_settling(&self, settling: Option<(Instant, Instant)>) -> Result<(), Refusal> {
-        let left = settling.and_then(|(_, until)| until.checked_duration_since(Instant::now()));
-        let Some(left) = left else { return Ok(()) };
+    /// Tells every sweeper, since one may have started too late to know of the outage.
+    async fn save_settling(&self) -> Result<(), Refusal> {
+        let left = self.own_settling();
+        if left.is_zero() || left < self.saved_settling()? + SAME_END {
+            return Ok(());
+        }
         let until_ms = tables::encode(&(unix_ms() + left.as_millis() as u64));
         tables::commit(&self.ledger, Change::new().put(SETTLING, ROW, until_ms), "try again").await
+    }
+
+    /// For how much longer leases are in doubt, by the ledger.
+    fn saved_settling(&self) -> Result<Duration, Refusal> {
+        let until_ms: Option<u64> = tables::get(&self.ledger, SETTLING, ROW)?;
+        Ok(Duration::from_millis(until_ms.unwrap_or(0).saturating_sub(unix_ms())))
+    }
+
+    fn own_settling(&self) -> Duration {
+        let until = self.tenure().settling.map(|it| it.1);
+        until.map_or(Duration::ZERO, |it| it.saturating_duration_since(Instant::now()))
     }
 
     fn note_working(&self) {
         // With no lease in force, there is none to doubt.
         let has_leases = !self.leases.switched_off().borrow().is_empty();
-        let (longest_retry, leads) = (
-            has_leases.then(|| self.longest_retry()),
-            self.ledger.is_leader() || self.overlay.role.is_mine(),
-        );
-        self.reign().note_working(leads, Instant::now(), longest_retry);
+        let (longest_retry, leads) =
+            (has_leases.then(|| self.longest_retry()), self.is_in_charge());
+        self.tenure().note_working(leads, Instant::now(), longest_retry);
+    }
+
+    /// Whether the others rely on this querier to know of an outage.
+    fn is_in_charge(&self) -> bool {
+        self.ledger.is_leader() || self.overlay.role.is_mine()
     }
 
     fn longest_retry(&self) -> Duration {
         longest_retry(self.fleet.registry().agents.len() as u32)
     }
 
-    fn away(&self) -> Arc<Vec<AgentId>> {
-        Arc::new(self.presence.silences().in_state(State::Away).collect())
+    /// `None` unless this querier is the sweeper.
+    fn period(&self) -> Option<Period> {
+        Some((self.overlay.role.own_epoch()?, self.ledger.status().term))
     }
 
-    fn epoch_led(&self) -> Option<u32> {
-        self.overlay.role.own_epoch().filter(|&it| Some(it) == self.reign().epoch)
+    fn period_held(&self) -> Option<Period> {
+        self.period().filter(|&it| Some(it) == self.tenure().since)
     }
 
-    fn reign(&self) -> MutexGuard<'_, Reign> {
-        self.reign.lock().expect("nothing panics while holding this")
+    fn tenure(&self) -> MutexGuard<'_, Tenure> {
+        self.tenure.lock().expect("nothing panics while holding this")
     }
 }
 
-impl Reign {
+impl Tenure {
     /// An agent that started during an outage runs with its lease in force, until it tries again.
     /// A querier that starts and has to lead cannot tell how long there was no leader.
     fn note_working(&mut self, leads: bool, now: Instant, longest_retry: Option<Duration>) {
         let unknown = if leads { Duration::MAX } else { Duration::ZERO };
-        let outage = self.worked_at.replace(now).map_or(unknown, |at| now - at);
-        if outage >= START_ANYWAY_AFTER {
+        let worked_at = self.worked_at.replace(now);
+        let outage = worked_at.map_or(unknown, |at| now - at);
+        if outage >= START_ANYWAY_AFTER || worked_at.is_none() {
             self.back_at = Some(now);
         }
         if let Some(longest_retry) = longest_retry.filter(|_| outage >= START_ANYWAY_AFTER) {
@@ -408,63 +430,15 @@ fn retried_within(pause: Duration) -> Duration {
 
 #[cfg(test)]
 mod tests {
-<<<<<<< HEAD
-||||||| 9816bd34
-    use tallyproof_sketch::OtherGroups;
-
-=======
-    use tallyproof_sketch::{NO_UPPER_END, OtherGroups};
-
->>>>>>> draft
     use super::*;
 
     #[test]
-<<<<<<< HEAD
-||||||| 9816bd34
-    fn any_host_that_was_ruled_out_may_be_in_any_group() {
-        let group = serde_json::json!([{ "value": "a", "count": 3, "interval": [3, 4] }]);
-        let mut answer = Answer {
-            status: Status::Verified,
-            count: Some(5),
-            interval: Some([5, 6]),
-            registered: 100,
-            groups: serde_json::from_value(group).unwrap(),
-            other_groups: Some(OtherGroups { values: 1, count: 2, interval: [2, 3] }),
-            ..Answer::default()
-        };
-        rule_nothing_out(&mut answer);
-        assert_eq!((answer.status, answer.interval), (Status::Verified, Some([5, 100])));
-        let groups = [answer.groups.unwrap()[0].interval, answer.other_groups.unwrap().interval];
-        assert_eq!(groups, [[3, 98], [2, 97]]);
-    }
-
-    #[test]
-=======
-    fn any_host_that_was_ruled_out_may_be_in_any_group() {
-        let group = serde_json::json!([{ "value": "a", "count": 3, "interval": [3, 4] }]);
-        let mut answer = Answer {
-            status: Status::Verified,
-            count: Some(5),
-            interval: Some([5, 6]),
-            registered: 100,
-            groups: serde_json::from_value(group).unwrap(),
-            other_groups: Some(OtherGroups { values: 1, count: 2, interval: [2, 3] }),
-            ..Answer::default()
-        };
-        rule_nothing_out(&mut answer);
-        assert_eq!((answer.status, answer.interval), (Status::Verified, Some([5, NO_UPPER_END])));
-        let groups = [answer.groups.unwrap()[0].interval, answer.other_groups.unwrap().interval];
-        assert_eq!(groups, [[3, NO_UPPER_END], [2, NO_UPPER_END]]);
-    }
-
-    #[test]
->>>>>>> draft
     fn leases_are_in_doubt_after_an_outage_and_not_after_an_election() {
         let (start, second) = (Instant::now(), Duration::from_secs(1));
         let in_doubt_for = |worked_at, outage_s| {
-            let mut reign = Reign { worked_at, ..Reign::default() };
-            reign.note_working(true, start + second * outage_s, Some(second * 60));
-            reign.settling.map(|(since, until)| (until - since).as_secs())
+            let mut tenure = Tenure { worked_at, ..Tenure::default() };
+            tenure.note_working(true, start + second * outage_s, Some(second * 60));
+            tenure.settling.map(|(since, until)| (until - since).as_secs())
         };
         assert_eq!(
             [2, 20, 3600].map(|it| in_doubt_for(Some(start), it)),

@@ -16,47 +16,19 @@ use serde::{Deserialize, Serialize};
 use tallyproof_api::refusal::RefusalCode;
 use tallyproof_ledger::{Ledger, NodeId, wire};
 use tallyproof_protocol::forwarding::{
-<<<<<<< HEAD
-    self, Circumstances, Forwarding, Lead, REPLY_TRAVEL, Refused, Step, TIME_TO_ASK_AGAIN, Times,
-};
-use tallyproof_protocol::{
-    Collected, Gaps, Health, LastHeard, PathState, Progress, Prompt, Querier, ReachDoubt, Time,
-||||||| 9816bd34
-    self, Circumstances, Forwarding, Lead, REPLY_TRAVEL, Refused, Step, TIME_TO_ASK_AGAIN, Times,
-};
-use tallyproof_protocol::{
-    Collected, Gaps, Health, LastHeard, PathState, Progress, Prompt, ReachDoubt, Time,
-=======
     self, Circumstances, Forwarding, Refused, Step, TIME_TO_ASK_AGAIN, Times,
->>>>>>> draft
 };
-use tallyproof_protocol::{Claim, Copies, Health, LastHeard, PathState, Progress, Prompt, Time};
+use tallyproof_protocol::{
+    Claim, Copies, Health, LastHeard, PathState, Progress, Prompt, Querier, Time,
+};
 use tallyproof_registry::{AgentId, Registry};
-<<<<<<< HEAD
-use tallyproof_sketch::{Answer, Doubt, Evidence, QueryId, Status};
-use tokio::sync::{Notify, oneshot};
-use tokio::time::sleep_until;
-||||||| 9816bd34
-use tallyproof_sketch::{Answer, Evidence, QueryId, Status};
-use tokio::sync::{Notify, oneshot};
-use tokio::time::sleep_until;
-=======
-use tallyproof_sketch::{Answer, Evidence, QueryId, Statement, Status};
+use tallyproof_sketch::{Answer, Doubt, QueryId, Status};
 use tokio::sync::oneshot;
 use tokio::time::{sleep_until, timeout};
->>>>>>> draft
 
-<<<<<<< HEAD
 use super::earlier_matches::{note_asker, recall};
-use super::handover::{Handover, PING_EVERY, beats};
-||||||| 9816bd34
-use super::earlier_matches::recall;
-use super::handover::{Handover, PING_EVERY, beats};
-=======
-use super::earlier_matches::recall;
 use super::handover::PING_EVERY;
 use super::joined::Joined;
->>>>>>> draft
 use super::late::{Followed, LateRecords};
 use super::spelling;
 use super::standing::{Standing, out_of_touch};
@@ -65,22 +37,13 @@ use crate::deadlines::ledger_deadline;
 use crate::fleet::clones::{Clones, Listened, Newcomer};
 use crate::fleet::presence::hosts::LastSweep;
 use crate::fleet::registry::Fleet;
-<<<<<<< HEAD
-use crate::known_paths;
-use crate::overlay::{Asker, Overlay, WatchId, unix_ms};
-||||||| 9816bd34
-use crate::freshness;
-use crate::overlay::{Asker, Overlay, WatchId, unix_ms};
-=======
-use crate::freshness;
 use crate::overlay::{Asker, Overlay, WatchId};
->>>>>>> draft
 use crate::refusal::Refusal;
-use crate::{freshness, lists};
+use crate::{freshness, known_paths, lists};
 
 /// A caller may hear of a handover before the querier that it is to.
 const HEARS_OF_HANDOVER_WITHIN: Duration = Duration::from_millis(300);
-/// A new sweeper waits no longer for the ledger, whose sweeper may have been lost too.
+/// A new sweeper waits no longer for the ledger, whose leader may have been lost too.
 const CATCHES_UP_WITHIN: Duration = Duration::from_millis(100);
 const PASS_ON_NEWCOMERS_EVERY: Duration = Duration::from_secs(1);
 const COPY_PATHS_AGAIN_AFTER: Duration = Duration::from_secs(2);
@@ -104,18 +67,9 @@ pub struct Counted {
     pub answer: Answer,
     /// The evidence, encoded as JSON.
     pub evidence: Bytes,
-    /// In place of that, for a monitor's check without witnesses, which is never saved.
-    #[serde(default, with = "as_json")]
-    pub unsigned: Option<Box<Statement>>,
 }
 
 impl Counted {
-    /// `None` if the evidence is of a later release.
-    pub fn statement(&self) -> Option<Statement> {
-        let of_evidence = || Some(Evidence::from_json(&self.evidence).ok()?.statement);
-        self.unsigned.as_deref().cloned().or_else(of_evidence)
-    }
-
     /// Whether it went by what the ledger knew of the fleet. No other answer is saved.
     pub fn is_current(&self) -> bool {
         !self.answer.has(Doubt::NoMajority)
@@ -179,7 +133,6 @@ struct Swept {
     counted: Counted,
     /// Whether the querier noticed that it had been frozen.
     was_interrupted: bool,
-    #[serde(default)]
     is_complete: bool,
 }
 
@@ -283,30 +236,15 @@ impl Sweeper {
             // It is the time that was lost which left the next sweeper no room.
             Refused::BySweeper(refusal) if refusal.is_overload() && attempt > 1 => sweeper_lost(),
             Refused::BySweeper(refusal) => refusal,
-<<<<<<< HEAD
-            Refused::LeaderLost => {
-                Refusal::unavailable("the leader was lost during this question: ask again")
-                    .coded(RefusalCode::LeaderLost)
-            }
-            Refused::LeaderLate => {
-                Refusal::unavailable("the leader did not reply in time: ask again")
+            Refused::SweeperLost => sweeper_lost(),
+            Refused::SweeperLate => {
+                Refusal::unavailable("the sweeper did not reply in time: ask again")
                     .coded(RefusalCode::LeaderLate)
             }
-            Refused::LeaderOutdone => Refusal::unavailable(
-                "the leader missed hosts that another querier reaches: ask again",
-            )
-            .coded(RefusalCode::LeaderOutdone),
             Refused::OutOfTime => Refusal::unavailable(
                 "too little time was left to hear the fleet: ask again, with no `timeout_ms`",
             )
             .coded(RefusalCode::OutOfTime),
-||||||| 9816bd34
-            Refused::LeaderLost => {
-                Refusal::unavailable("the leader was lost during this question: ask again")
-            }
-=======
-            Refused::SweeperLost => sweeper_lost(),
->>>>>>> draft
         })?;
         if !counted.is_current() {
             counted.answer.rule_nothing_out();
@@ -314,9 +252,8 @@ impl Sweeper {
         Ok(counted)
     }
 
-    /// Whether this querier has for some time heard neither a sweeper nor a majority.
-    pub fn is_cut_off(&self) -> bool {
-        self.overlay.role.sweeper().is_none() && !self.ledger.is_well_connected()
+    pub fn is_in_reach(&self) -> bool {
+        self.overlay.role.sweeper().is_some()
     }
 
     /// Has one querier sweep.
@@ -461,14 +398,8 @@ impl Sweeper {
     /// old or empty. Most NATs give a host the same address whichever querier it knocks at.
     pub async fn copy_paths(self: Arc<Self>) {
         self.fleet.settled().await;
-<<<<<<< HEAD
         known_paths::begin_if_new(&self.ledger, &self.overlay).await;
-        while !self.ledger.is_leader() {
-||||||| 9816bd34
-        while !self.ledger.is_leader() {
-=======
         while !self.overlay.role.is_mine() {
->>>>>>> draft
             if let Some(known) = self.forward(&Call::KnownPaths, ledger_deadline()).await {
                 return self.overlay.tell(|querier, _, _| querier.restore_paths(known)).await;
             }
@@ -510,41 +441,12 @@ impl Sweeper {
         listened.ok_or_else(sweeper_out_of_reach)
     }
 
-<<<<<<< HEAD
-||||||| 9816bd34
-    /// Asks the leader when the last sweep began that heard a run of this host with leave.
-    pub async fn heard_with_leave_s(&self, agent: AgentId) -> Result<u32, Refusal> {
-        let own = self.overlay.read(move |it| it.heard_with_leave_s(agent)).await?;
-        if self.ledger.is_leader() {
-            return Ok(own);
-        }
-        let leaders =
-            self.forward::<(u32, bool)>(&Call::HeardWithLeave(agent), ledger_deadline()).await;
-        // A leader that has restarted since the host switched off may know nothing of it.
-        // But saved answers take any match for the earlier run's, even one from the new run.
-        let (leaders, has_answered) = leaders.ok_or_else(leader_out_of_reach)?;
-        Ok(if leaders == 0 && !has_answered { own } else { leaders })
-    }
-
-=======
-    /// Asks the sweeper when the last sweep began that heard a run of this host with leave.
-    pub async fn heard_with_leave_s(&self, agent: AgentId) -> Result<u32, Refusal> {
-        let own = self.overlay.read(move |it| it.heard_with_leave_s(agent)).await?;
-        if self.overlay.role.is_mine() {
-            return Ok(own);
-        }
-        let sweepers =
-            self.forward::<(u32, bool)>(&Call::HeardWithLeave(agent), ledger_deadline()).await;
-        // A sweeper that has restarted since the host switched off may know nothing of it.
-        // But saved answers take any match for the earlier run's, even one from the new run.
-        let (sweepers, has_answered) = sweepers.ok_or_else(sweeper_out_of_reach)?;
-        Ok(if sweepers == 0 && !has_answered { own } else { sweepers })
-    }
-
->>>>>>> draft
     async fn listen_here(&self, newcomer: Newcomer) -> Result<Listened, Refusal> {
-        let led = self.standing.prepare(ledger_deadline()).await;
-        led.ok_or_else(|| Refusal::unavailable("the sweeper is changing: try again"))?;
+        if !self.standing.prepare(ledger_deadline()).await.is_caught_up() {
+            return Err(Refusal::unavailable("the sweeper is changing: try again"));
+        }
+        // The run that it would replace may only just have given notice.
+        self.ledger.sync(ledger_deadline()).await?;
         self.clones.listen(newcomer).await
     }
 
@@ -616,96 +518,43 @@ impl Sweeper {
         CountRequest { prompt, held, within, claim, is_repeat, asker, goes_first, watched, .. }: CountRequest,
     ) -> Result<Swept, Refusal> {
         let until = Instant::now() + within;
-<<<<<<< HEAD
-        if let Some(json) = cut_short
-            && let Ok(Evidence { statement, .. }) =
-                run_blocking(move || serde_json::from_slice(&json)).await
-            && let Ok(asked_at) = statement.asked_at.parse::<jiff::Timestamp>()
-        {
-            let asked_ms = unix_ms().min(asked_at.as_millisecond() as u64);
-            self.overlay
-                .tell(move |querier, _, _| querier.learn_matches(asked_ms, &statement))
-                .await;
-        }
-        let recalled = recall(&self.ledger, &self.overlay, &prompt).await;
-||||||| 9816bd34
-        if let Some(json) = cut_short
-            && let Ok(Evidence { statement, .. }) =
-                run_blocking(move || serde_json::from_slice(&json)).await
-        {
-            self.overlay
-                .tell(move |querier, _, _| querier.learn_matches(unix_ms(), &statement))
-                .await;
-        }
-        let recalled = recall(&self.ledger, &self.overlay, &prompt.expression).await;
-=======
-        let recalled = recall(&self.ledger, &self.overlay, &prompt.expression).await;
->>>>>>> draft
+        let mut recalled = recall(&self.ledger, &self.overlay, &prompt).await;
         let outsiders = self.standing.outsiders.known().await?;
-<<<<<<< HEAD
-        let mut leaders = self.ledger.watch_leader();
-        let had_leader = leaders.borrow_and_update().is_some();
+        let mut peers = [self.ledger.watch_leader(), self.overlay.role.watch()];
+        let had_peers = peers.iter_mut().all(|it| it.borrow_and_update().is_some());
         let first_ping = self.overlay.read(Querier::latest_ping).await?;
-        let lists = lists::for_sweep(&self.ledger, &prompt).await;
+        let lists = lists::for_sweep(&self.ledger, &prompt, Instant::now() + within / 4).await;
         let (mut collected, late, mut known, asked) = loop {
-            let led = self.standing.prepare(Instant::now() + within / 4).await;
-||||||| 9816bd34
-        let (mut collected, late, known, asked) = loop {
-            let led = self.standing.prepare(Instant::now() + within / 4).await;
-=======
-        let mut was_cut_off = self.is_cut_off();
-        let (mut collected, late, known, asked) = loop {
-            let led = self.standing.prepare(Instant::now() + CATCHES_UP_WITHIN).await;
->>>>>>> draft
+            let prepared = self.standing.prepare(Instant::now() + CATCHES_UP_WITHIN).await;
             let (asker, asked) =
-<<<<<<< HEAD
-                (Asker { held, name: asker.clone(), goes_first, watched }, Instant::now());
-            let ((mut collected, late), known) = tokio::try_join!(
-                self.overlay.ask_and_listen(
-                    (prompt.clone(), lists.clone().unwrap_or_default()),
-                    asker,
-                    until
-                ),
-                async { Ok(self.standing.confirm(led, until).await) },
-            )?;
-            if led.is_none() {
-                // It may have caught up only after the sweep.
-                let earlier = self.overlay.read(|it| it.earlier_matches().clone()).await?;
-                collected.set_earlier_matches(earlier);
-||||||| 9816bd34
-                (Asker { held, name: asker.clone(), goes_first, watched }, Instant::now());
-            let ((collected, late), known) = tokio::try_join!(
-                self.overlay.ask_and_listen(prompt.clone(), asker, until),
-                async { Ok(self.standing.confirm(led, until).await) },
-            )?;
-=======
                 (|| Asker { held, name: asker.clone(), goes_first, watched }, Instant::now());
+            let question = (prompt.clone(), lists.clone().unwrap_or_default(), Some(claim));
             let sweep = async {
                 match self.overlay.claim(claim, asker()).await {
                     Some(resumed) => Ok((resumed?, true)),
                     None if is_repeat && within < TIME_TO_ASK_AGAIN => Err(sweeper_lost()),
-                    None => Ok((
-                        self.overlay
-                            .ask_and_listen((prompt.clone(), Some(claim)), asker(), until)
-                            .await?,
-                        false,
-                    )),
+                    None => {
+                        Ok((self.overlay.ask_and_listen(question, asker(), until).await?, false))
+                    }
                 }
             };
-            let sweep = sweep.inspect(|_| was_cut_off |= self.is_cut_off());
-            let (((collected, late), was_resumed), mut known) =
-                tokio::try_join!(sweep, async { Ok(self.standing.confirm(led, until).await) },)?;
+            let (((mut collected, late), was_resumed), mut known) =
+                tokio::try_join!(sweep, self.standing.confirm(&prompt, &prepared, until).map(Ok))?;
             if was_resumed {
                 tracing::info!(id = %collected.answer_id(), "answered by resuming a sweep");
                 known.accept_version();
->>>>>>> draft
+            }
+            if self.standing.has_new_matches_since(&prepared) {
+                recalled = recall(&self.ledger, &self.overlay, &prompt).await;
+                let earlier = self.overlay.read(|it| it.earlier_matches().clone()).await?;
+                collected.set_earlier_matches(earlier);
             }
             if !known.outdates(&collected) || until < Instant::now() + TIME_TO_ASK_AGAIN {
                 break (collected, late, known, asked);
             }
         };
-        // Relays can take a querier's routes, but not its leader too.
-        let was_cut_off = (!had_leader || leaders.borrow().has_changed())
+        // Relays can take a querier's routes, but not its peers too.
+        let was_cut_off = (!had_peers || peers.iter().any(|it| it.borrow().has_changed()))
             && !self.overlay.read(move |it| it.has_kept_its_routes_since(first_ping)).await?;
         if lists.is_none() {
             collected.cut_short();
@@ -737,35 +586,14 @@ impl Sweeper {
                 answer.warn(misspelt.into_iter().map(|it| Doubt::Wording.saying(it)));
             }
             let followed = Followed::new(&evidence.statement, asked, doubted);
-<<<<<<< HEAD
             let is_complete = evidence.statement.complete;
             let evidence = serde_json::to_vec(&evidence).expect("evidence always encodes").into();
             (
                 Swept { counted: Counted { answer, evidence }, was_interrupted, is_complete },
                 followed,
             )
-||||||| 9816bd34
-            let evidence = serde_json::to_vec(&evidence).expect("evidence always encodes").into();
-            (Counted { answer, evidence }, followed)
-=======
-            let (evidence, unsigned) = match answer.evidence_version {
-                Some(_) => (crate::tables::encode(&evidence).into(), None),
-                None => (Bytes::new(), Some(evidence.statement.into())),
-            };
-            (Counted { answer, evidence, unsigned }, followed)
->>>>>>> draft
         };
-<<<<<<< HEAD
         let (swept, followed) = run_blocking(conclude).await;
-||||||| 9816bd34
-        let (counted, followed) = run_blocking(conclude).await;
-=======
-        let (counted, followed) = run_blocking(conclude).await;
-        // It is back in touch, so this would be saved. But it may have been cut off from the hosts too.
-        if was_cut_off && counted.is_current() && counted.answer.status != Status::Verified {
-            return Err(sweeper_lost());
-        }
->>>>>>> draft
         self.late.follow(followed, late);
         passed_on.await;
         Ok(swept)
@@ -812,6 +640,7 @@ impl Sweeper {
 
 fn sweeper_lost() -> Refusal {
     Refusal::unavailable("the sweeper was lost during this question: ask again")
+        .coded(RefusalCode::LeaderLost)
 }
 
 fn sweeper_out_of_reach() -> Refusal {
@@ -831,18 +660,17 @@ fn decode<T: DeserializeOwned>(reply: &[u8]) -> Option<T> {
     wire::decode::<Result<T, ()>>(reply).ok()?.ok()
 }
 
-/// Encodes an answer or a statement as a JSON string, which is the one form that all its fields are
+/// Encodes an answer as a JSON string, which is the one form that all its fields are
 /// written for.
 mod as_json {
     use serde::{Deserialize, Deserializer, Serializer, de, ser};
+    use tallyproof_sketch::Answer;
 
-    pub fn serialize<S: Serializer>(value: &impl ser::Serialize, to: S) -> Result<S::Ok, S::Error> {
-        to.serialize_str(&serde_json::to_string(value).map_err(ser::Error::custom)?)
+    pub fn serialize<S: Serializer>(answer: &Answer, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_str(&serde_json::to_string(answer).map_err(ser::Error::custom)?)
     }
 
-    pub fn deserialize<'de, D: Deserializer<'de>, T: de::DeserializeOwned>(
-        from: D,
-    ) -> Result<T, D::Error> {
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Answer, D::Error> {
         serde_json::from_str(&String::deserialize(from)?).map_err(de::Error::custom)
     }
 }

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use tallyproof_ledger::Ledger;
+use tallyproof_ledger::{Ledger, Revision};
 use tallyproof_protocol::content::{Catalogue, ContentId, Cover, Entry, Label, Purpose};
 use tallyproof_protocol::wire::{Definitions, Hint};
 use tallyproof_registry::SecretKey;
@@ -30,6 +30,7 @@ pub struct Content {
     fleet: Arc<Fleet>,
     /// Under each fleet key that is accepted. `None` until the ledger has been read.
     items: watch::Sender<Option<HashMap<Label, Arc<Item>>>>,
+    told: watch::Sender<Revision>,
     pace: Mutex<Pace>,
 }
 
@@ -68,10 +69,15 @@ impl Reading {
 
 impl Content {
     pub fn start(ledger: Ledger, fleet: Arc<Fleet>, overlay: Arc<Overlay>) -> Arc<Self> {
-        let (items, pace) = Default::default();
-        let content = Arc::new(Self { ledger, fleet, items, pace });
+        let (items, pace, told) = Default::default();
+        let content = Arc::new(Self { ledger, fleet, items, pace, told });
         tokio::spawn(content.clone().follow(overlay));
         content
+    }
+
+    /// The revision of the indicators whose definitions this querier's next sweep would name.
+    pub fn indicators_told(&self) -> watch::Receiver<Revision> {
+        self.told.subscribe()
     }
 
     pub fn labels(&self) -> Result<Vec<Label>, Refusal> {
@@ -112,9 +118,10 @@ impl Content {
         self.fleet.settled().await;
         let [mut items, mut indicators] =
             [CONTENT_VERSION, INDICATOR_VERSION].map(|table| self.ledger.watch(table));
-        let (mut reading, mut announced_to) = (None, None);
+        let (mut reading, mut announced_to, mut revision) = (None, None, 0);
         loop {
             if reading.is_none() {
+                revision = *indicators.borrow();
                 let ledger = self.ledger.clone();
                 let warn = |it: &Refusal| tracing::warn!(it.reason, "cannot read the content");
                 reading = run_blocking(move || Reading::of(&ledger)).await.inspect_err(warn).ok();
@@ -132,6 +139,7 @@ impl Content {
                 let definitions = reading.definitions.clone();
                 overlay.tell(move |querier, _, _| querier.set_definitions(definitions)).await;
                 overlay.tell(move |querier, now, _| querier.set_content(now, hint)).await;
+                self.told.send_replace(revision);
             }
             let changed = tokio::select! {
                 changed = items.changed() => changed,

@@ -232,28 +232,14 @@ impl Fleet {
 
     /// The last agent to have enrolled with `key`. If that entry has ended, the key was revoked.
     pub fn latest_with_key(&self, registry: &Registry, key: &PublicKey) -> Option<AgentId> {
-<<<<<<< HEAD
         self.agents_with_key(registry, key).pop()
     }
 
     /// Every agent that has enrolled with `key`, oldest first. Each move or renaming makes another.
     pub fn agents_with_key(&self, registry: &Registry, key: &PublicKey) -> Vec<AgentId> {
-        let (start, end) = (key_start(key), AgentId(registry.agents.len() as u32));
-||||||| 9816bd34
-        let (start, end) = (key_start(key), AgentId(registry.agents.len() as u32));
-=======
->>>>>>> draft
         let index = self.index(registry);
-<<<<<<< HEAD
-        let alike = index.keys.range((start, AgentId(0))..(start, end)).map(|&(_, id)| id);
+        let alike = index.keys.candidates(registry, key.0.0);
         alike.filter(|id| registry.agents[id.index()].key == *key).collect()
-||||||| 9816bd34
-        let mut alike = index.keys.range((start, AgentId(0))..(start, end)).map(|&(_, id)| id);
-        alike.rfind(|id| registry.agents[id.index()].key == *key)
-=======
-        let mut alike = index.keys.candidates(registry, key.0.0);
-        alike.rfind(|id| registry.agents[id.index()].key == *key)
->>>>>>> draft
     }
 
     /// The enrolled agent that stands for this one's host: itself, or what it has become by being

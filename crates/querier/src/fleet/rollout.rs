@@ -127,26 +127,12 @@ impl Rollout {
         let mut loaded = self.fleet.newest();
         let (registry, changes) = history::replay(&self.ledger, loaded.registry.clone())?;
         if registry.version != loaded.registry.version {
+            self.fleet.index_hosts(&registry);
             let secrets = self.fleet.files.secrets(&self.ledger, &registry)?;
             loaded = LoadedRegistry::new(registry, secrets, loaded.topology_indexes);
         }
-<<<<<<< HEAD
         self.fleet.set_newest(LoadedRegistry { revision, ..loaded });
         Ok(changes)
-||||||| 9816bd34
-        let secrets = self.fleet.files.secrets(&self.ledger, &registry)?;
-        Ok(LoadedRegistry {
-            revision,
-            ..LoadedRegistry::new(registry, secrets, old.topology_indexes)
-        })
-=======
-        self.fleet.index_hosts(&registry);
-        let secrets = self.fleet.files.secrets(&self.ledger, &registry)?;
-        Ok(LoadedRegistry {
-            revision,
-            ..LoadedRegistry::new(registry, secrets, old.topology_indexes)
-        })
->>>>>>> draft
     }
 }
 

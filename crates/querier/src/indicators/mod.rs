@@ -13,7 +13,7 @@ use tallyproof_indicators::{Definition, Indicator, MAX_INDICATORS, MAX_LIST_BYTE
 use tallyproof_ledger::{Change, Ledger};
 use tokio::sync::Semaphore;
 
-pub use self::questions::{check, scanned, warning};
+pub use self::questions::{are_read_by, check, scanned, warning};
 use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
 use crate::refusal::Refusal;

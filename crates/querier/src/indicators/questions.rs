@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use tallyproof_api::indicators::Published;
 use tallyproof_ledger::Ledger;
+use tallyproof_protocol::Prompt;
 use tallyproof_question::{Question, nearest};
 use tallyproof_sketch::Answer;
 
@@ -68,6 +69,11 @@ pub fn scanned(ledger: &Ledger, questions: &[Question]) -> Vec<String> {
     let names = questions.iter().filter_map(|it| it.keys_of(VERDICTS)).flatten();
     let published = |name| tables::get::<Published>(ledger, INDICATORS, name).ok().flatten();
     BTreeSet::from_iter(names).into_iter().filter_map(published).map(|it| it.covers()).collect()
+}
+
+/// It errs towards yes.
+pub fn are_read_by(prompt: &Prompt) -> bool {
+    prompt.options.group_by.iter().chain([&prompt.expression]).any(|it| it.contains(VERDICTS))
 }
 
 /// Says what the failures in an answer about indicators mean.

@@ -1,6 +1,7 @@
 //! The lists that a question's scope may depend on, as in `host in lists.servers`.
 
 use std::sync::{Arc, Mutex};
+use std::time::Instant;
 
 use tallyproof_ledger::Ledger;
 use tallyproof_protocol::Prompt;
@@ -41,13 +42,20 @@ fn entries(ledger: &Ledger, digest: ContentId) -> Option<Arc<[u8]>> {
     Some(entries)
 }
 
-/// Like [`for_scope`], for a question that is about to be asked.
-pub async fn for_sweep(ledger: &Ledger, prompt: &Prompt) -> Option<KnownLists> {
+/// Like [`for_scope`], for a question that is about to be asked. The querier that took it may have
+/// newer versions, so this one has until `by` to get them.
+pub async fn for_sweep(ledger: &Ledger, prompt: &Prompt, by: Instant) -> Option<KnownLists> {
     if prompt.options.lists.is_empty() {
         return Some(Vec::new());
     }
-    let (ledger, prompt) = (ledger.clone(), prompt.clone());
-    run_blocking(move || for_scope(&ledger, &prompt.expression, &prompt.options.lists)).await
+    let read = || {
+        let (ledger, prompt) = (ledger.clone(), prompt.clone());
+        run_blocking(move || for_scope(&ledger, &prompt.expression, &prompt.options.lists))
+    };
+    match read().await {
+        None if ledger.sync(by).await.is_ok() => read().await,
+        lists => lists,
+    }
 }
 
 #[cfg(test)]

@@ -1,8 +1,8 @@
 //! Monitors rest for as long as their checks took, so that they use the fleet at most half of the time.
 //!
 //! Answers are slowest as hosts go missing, which is when monitors have most to say. So a rest may
-//! be put off for that, but it is taken in full, unless the leader changes. A leader that was frozen
-//! in a check would otherwise rest for as long again, if it was elected once more.
+//! be put off for that, but it is taken in full, unless the sweeper changes. A sweeper that was frozen
+//! in a check would otherwise rest for as long again, if it took over once more.
 //!
 //! Time in which nothing was due is rest too. A little of it is saved up, and shortens a long rest.
 
@@ -23,12 +23,12 @@ const SHORTENED_TO: Duration = Duration::from_secs(1);
 pub struct Rest {
     put_off: Option<Duration>,
     saved: Duration,
-    leaders: Option<watch::Receiver<Option<NodeId>>>,
+    sweepers: Option<watch::Receiver<Option<NodeId>>>,
 }
 
 impl Rest {
-    pub fn new(leaders: watch::Receiver<Option<NodeId>>) -> Self {
-        Self { leaders: Some(leaders), ..Self::default() }
+    pub fn new(sweepers: watch::Receiver<Option<NodeId>>) -> Self {
+        Self { sweepers: Some(sweepers), ..Self::default() }
     }
 
     /// Counts time in which monitors neither ran nor owed a rest.
@@ -71,13 +71,13 @@ impl Rest {
 
     /// Forgets what was owed from an earlier lead, and resolves when this one ends.
     fn until_deposed(&mut self) -> impl Future<Output = ()> + use<> {
-        if self.leaders.as_mut().is_some_and(|it| it.borrow_and_update().has_changed()) {
+        if self.sweepers.as_mut().is_some_and(|it| it.borrow_and_update().has_changed()) {
             self.put_off = None;
         }
-        let leaders = self.leaders.clone();
+        let sweepers = self.sweepers.clone();
         async {
-            if let Some(mut leaders) = leaders
-                && leaders.changed().await.is_ok()
+            if let Some(mut sweepers) = sweepers
+                && sweepers.changed().await.is_ok()
             {
                 return;
             }
@@ -160,7 +160,7 @@ mod tests {
     }
 
     /// A short outage makes a group slow. The fleet falls silent again as the rest begins, and nobody
-    /// asks it anything, so the leader misses no hosts. The monitors have had no time to spare.
+    /// asks it anything, so the sweeper misses no hosts. The monitors have had no time to spare.
     #[tokio::test(start_paused = true)]
     // Known bug (misleading): journal/bugs/r3-k25-healthy-while-resting.md
     #[should_panic(expected = "still resting when the event is due")]
@@ -206,14 +206,14 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_leader_that_was_frozen_in_a_check_owes_no_rest_when_it_leads_again() {
+    async fn a_sweeper_that_was_frozen_in_a_check_owes_no_rest_when_it_leads_again() {
         let (hour, second) = (Duration::from_secs(3600), Duration::from_secs(1));
         let check = async |took, has_changed| sleep(took).map(|()| has_changed).await;
         for (has_changed, early_at) in [(false, second), (false, 9 * hour), (true, 9 * hour)] {
-            let (leader, leaders) = watch::channel(Some(1));
-            let (start, mut rest) = (Instant::now(), Rest::new(leaders));
+            let (sweeper, sweepers) = watch::channel(Some(1));
+            let (start, mut rest) = (Instant::now(), Rest::new(sweepers));
             let early = |at| sleep(at).map(|()| check(second, false));
-            let elected = sleep(hour + second).map(|()| leader.send_replace(Some(1)));
+            let elected = sleep(hour + second).map(|()| sweeper.send_replace(Some(1)));
             tokio::join!(rest.take_turn(check(hour, has_changed), early(early_at)), elected);
             rest.take_turn(check(second, false), early(9 * hour)).await;
             assert_eq!(start.elapsed(), hour + 3 * second);

@@ -1,4 +1,4 @@
-//! The leader checks the monitors that are due, as many together as one sweep has room for.
+//! The sweeper checks the monitors that are due, as many together as one sweep has room for.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
@@ -9,7 +9,7 @@ use futures_util::FutureExt;
 use jiff::Timestamp;
 use tallyproof_api::monitor::{Check, Health};
 use tallyproof_ledger::{Changed, Ledger, Revision};
-use tallyproof_protocol::Prompt;
+use tallyproof_protocol::{Prompt, Querier};
 use tallyproof_sketch::{AgentSet, Answer, AskOptions, Evidence, Query, Serial};
 use tokio::sync::broadcast::Receiver;
 use tokio::task::JoinSet;
@@ -26,7 +26,7 @@ use super::verdicts::{Verdicts, names};
 use super::webhook::Webhooks;
 use super::{state, upgrade};
 use crate::asking::fact_names::FactNames;
-use crate::asking::handover::{Handover, PING_EVERY};
+use crate::asking::handover::PING_EVERY;
 use crate::asking::late::LateVerdicts;
 use crate::asking::pipeline::{self, Pipeline};
 use crate::asking::standing::Standing;
@@ -47,14 +47,13 @@ const ASKER: &str = "monitor:";
 const RETRY_EVERY: Duration = Duration::from_millis(500);
 const RETRY_FOR: Duration = Duration::from_secs(2);
 
-/// A check that has taken this long, while the leader is missing hosts, will probably need confirming.
+/// A check that has taken this long, while the sweeper is missing hosts, will probably need confirming.
 const CONFIRM_AFTER: Duration = Duration::from_secs(1);
 
 pub struct Schedule {
     ledger: Ledger,
     fleet: Arc<Fleet>,
     standing: Arc<Standing>,
-    handover: Arc<Handover>,
     pipeline: Arc<Pipeline>,
     webhooks: Arc<Webhooks>,
     names: FactNames,
@@ -69,7 +68,7 @@ struct Progress {
     /// The latest spell of trouble, and when it was noticed.
     trouble: Option<(u32, Timestamp)>,
     recent: RecentChecks,
-    /// For each monitor, the number of the last check whose late verdicts this leader hears.
+    /// For each monitor, the number of the last check whose late verdicts this sweeper hears.
     followed: HashMap<String, u64>,
 }
 
@@ -87,7 +86,7 @@ impl Progress {
         self.trouble.get_or_insert((spell, now)).1
     }
 
-    /// Whether the last check may have had late matches that were lost, as with an earlier leader.
+    /// Whether the last check may have had late matches that were lost, as with an earlier sweeper.
     fn has_lost_track(&self, Stored { definition, state, .. }: &Stored) -> bool {
         state.last_check.as_ref().is_some_and(|it| !it.is_whole())
             && self.followed.get(&definition.name) != Some(&state.checks)
@@ -109,23 +108,18 @@ impl Progress {
 }
 
 impl Schedule {
-    pub fn new(
-        standing: Arc<Standing>,
-        handover: Arc<Handover>,
-        pipeline: Arc<Pipeline>,
-        webhooks: Arc<Webhooks>,
-    ) -> Self {
+    pub fn new(standing: Arc<Standing>, pipeline: Arc<Pipeline>, webhooks: Arc<Webhooks>) -> Self {
         let config = webhooks.config();
         let (ledger, fleet) = (standing.ledger.clone(), standing.fleet.clone());
         let (names, progress) = (FactNames { ledger: ledger.clone(), config }, Mutex::default());
         let heard = Heard::default();
-        Self { ledger, fleet, standing, handover, pipeline, webhooks, names, progress, heard }
+        Self { ledger, fleet, standing, pipeline, webhooks, names, progress, heard }
     }
 
     pub async fn run(self: Arc<Self>, mut late: Receiver<Arc<LateVerdicts>>) {
         self.fleet.settled().await;
         let mut definitions = self.ledger.watch(DEFINITIONS);
-        let mut rest = Rest::new(self.ledger.watch_leader());
+        let mut rest = Rest::new(self.standing.overlay.role.watch());
         loop {
             definitions.mark_unchanged();
             self.take_late_verdicts(&mut late).await;
@@ -150,9 +144,9 @@ impl Schedule {
         }
     }
 
-    /// None unless this querier leads, and has caught up.
+    /// None unless this querier is the sweeper, and has caught up.
     async fn monitors(&self) -> Vec<Stored> {
-        match self.ledger.is_leader() && self.fleet.caught_up().await.is_ok() {
+        match self.standing.overlay.role.is_mine() && self.fleet.caught_up().await.is_ok() {
             true => read_all(&self.ledger).unwrap_or_default(),
             false => Vec::new(),
         }
@@ -248,9 +242,9 @@ impl Schedule {
         }
     }
 
-    /// While the leader is missing hosts: since when monitors have known of that.
+    /// While the sweeper is missing hosts: since when monitors have known of that.
     async fn trouble(&self) -> Option<Timestamp> {
-        let spell = self.handover.troubled_spell().await?;
+        let spell = self.standing.overlay.read(Querier::troubled_spell).await.ok()??;
         Some(self.progress().notice(spell, Timestamp::now()))
     }
 
@@ -284,7 +278,7 @@ impl Schedule {
         let (is_saved, was_clearing) =
             (check.answer_id.is_some(), outcome.memory.cleared.is_some());
 
-        // After a conflict the monitor is due again, unless another leader has just checked it.
+        // After a conflict the monitor is due again, unless another sweeper has just checked it.
         if outcome.commit(&saved, &self.ledger, &self.webhooks).await? == Changed::Conflict {
             return Ok(is_unconfirmed);
         }

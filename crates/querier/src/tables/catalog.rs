@@ -95,8 +95,10 @@ tables! {
     SILENCES = "silences", Relearned, Dropped;
     /// What is remembered of each recent question's matches, packed, by the hash of its text.
     EARLIER_MATCHES = "earlier-matches", Lost, Dropped;
-    /// The same as another querier heard them, in the order of writing, until the leader has taken them in.
+    /// The same as another querier heard them, in the order of writing, until the sweeper has taken them in.
     HANDED_IN_MATCHES = "handed-in-matches", Lost, Dropped;
+    /// One empty row, which every change to the earlier matches expects and replaces.
+    MATCHES_VERSION = "matches-version", Relearned, Dropped;
     /// The same for the questions that a full memory has pushed out, by the day of that and the hash.
     PUSHED_OUT = "pushed-out-matches", Lost, Dropped;
     /// Each answer's late record, as packed JSON, by the answer's ID. See [`crate::asking::late`].
@@ -111,6 +113,10 @@ tables! {
     STRAYS = "stray-runs", Lost, ByItself;
     /// Clones' reports of themselves, and open runs, by their key and run. See [`crate::fleet::clones`].
     CLONES = "clones", Kept, Dropped;
+    /// One row, with the relays that every querier is to ping. See [`crate::fleet::healing`].
+    RELAY_CALL = "relay-call", Relearned, Dropped;
+    /// By querier, those that did not answer it.
+    RELAY_CALL_REPLIES = "relay-call-replies", Relearned, Dropped;
     /// One packed row, with the agents that are silent until it is known whether they are clones.
     NEWCOMERS = "newcomers", Relearned, Dropped;
     /// Indicators and their definitions, both by the indicator's name.

@@ -38,18 +38,12 @@ fn pass_on_strangers(rig: &mut Rig, relay: Arc<StandIn>) {
             let witness = Witness { agent: AgentId(7), seal: Bytes([0; 16]).into(), signature };
             let report = Report { relay: RelayId(7), witnesses: vec![witness], signature };
             let route = [0, 7].map(RelayId).into_iter().collect();
-<<<<<<< HEAD
             let content: Content = match signed.extent() {
                 Some(_) if !relay.is_hostile.load(Relaxed) => {
                     Content::Rejected { query: 0, report }
                 }
-                _ => Content::Witnesses { query: 0, report },
+                _ => Content::Witnesses { query: 0.into(), report },
             };
-||||||| 9816bd34
-            let content: Content = Content::Witnesses { query: 0, report };
-=======
-            let content: Content = Content::Witnesses { query: 0.into(), report };
->>>>>>> draft
             let reply = Reply {
                 more: Default::default(),
                 route,

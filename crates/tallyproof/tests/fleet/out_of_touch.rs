@@ -89,24 +89,10 @@ fn a_querier_that_is_out_of_touch_verifies_nothing_and_rules_no_match_out() {
         });
         json!([asked.0, asked.1["count"], asked.1["interval"]])
     };
-<<<<<<< HEAD
     assert_eq!(hearing_all("patch == '9'"), json!([4, 0, [0, ANY_NUMBER]]));
-||||||| 9816bd34
-    assert_eq!(hearing_all("patch == '9'"), json!([4, 0, [0, 3]]));
-=======
-    assert_eq!(hearing_all("patch == '9'"), json!([4, 0, [0, u32::MAX]]));
->>>>>>> draft
     // It may have enrolled at the others.
-<<<<<<< HEAD
     assert_eq!(hearing_all("host == 'h3'"), json!([4, 0, [0, ANY_NUMBER]]));
     assert_eq!(hearing_all("patch == '7.2'"), json!([4, 2, [2, ANY_NUMBER]]));
-||||||| 9816bd34
-    assert_eq!(hearing_all("host == 'h3'"), json!([4, 0, [0, 3]]));
-    assert_eq!(hearing_all("patch == '7.2'"), json!([6, 2, [2, 3]]));
-=======
-    assert_eq!(hearing_all("host == 'h3'"), json!([4, 0, [0, u32::MAX]]));
-    assert_eq!(hearing_all("patch == '7.2'"), json!([6, 2, [2, u32::MAX]]));
->>>>>>> draft
 }
 
 /// The alert rules take the least that any querier reports, so one old 0 would silence them.

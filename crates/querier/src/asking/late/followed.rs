@@ -22,17 +22,7 @@ pub struct Followed {
     terms: Terms,
     pub(super) asked: Instant,
     matched: u32,
-<<<<<<< HEAD
     silent: AgentSet,
-||||||| 9816bd34
-    /// The hosts that the answer lists as unheard.
-    silent: [AgentSet; 2],
-=======
-    /// Whether it is a monitor's check that heard hosts and sampled none, and so is never saved.
-    pub(super) is_quiet: bool,
-    /// The hosts that the answer lists as unheard.
-    silent: [AgentSet; 2],
->>>>>>> draft
     /// Only a match is taken from these, since another machine may have the same key.
     doubted: BTreeSet<AgentId>,
 }
@@ -42,7 +32,6 @@ impl Followed {
         let Statement { id, expression, hosts, coverage, .. } = answer;
         let silent = hosts.listened_for().collect();
         let (id, expression, matched) = (*id, expression.clone(), coverage.matched);
-<<<<<<< HEAD
         Self { id, expression, terms: answer.into(), asked, matched, silent, doubted }
     }
 
@@ -50,15 +39,6 @@ impl Followed {
     pub(super) fn distrust(&mut self, late: &Late, doubts: &Doubts) {
         let others = late.failed.iter().chain(&late.not_matched).copied();
         self.doubted.extend(others.filter(|&it| doubts.about(it).is_some()));
-||||||| 9816bd34
-        Self { id, expression, asked, matched, silent, doubted }
-=======
-        let is_quiet = coverage.fleet.heard > 0
-            && answer.witnesses.is_empty()
-            && answer.withheld.is_empty()
-            && answer.not_awaited.is_empty();
-        Self { id, expression, asked, matched, is_quiet, silent, doubted }
->>>>>>> draft
     }
 
     /// Leaves in `late` only what the record may say, and returns the record.
@@ -119,14 +99,7 @@ mod tests {
             terms: Terms::default(),
             asked: Instant::now(),
             matched: 0,
-<<<<<<< HEAD
             silent: ids(unheard).into_iter().collect(),
-||||||| 9816bd34
-            silent: [ids(unheard), Vec::new()].map(AgentSet::from_iter),
-=======
-            is_quiet: false,
-            silent: [ids(unheard), Vec::new()].map(AgentSet::from_iter),
->>>>>>> draft
             doubted: ids(doubted).into_iter().collect(),
         }
     }

@@ -35,7 +35,8 @@ const FIRST_EVIDENCE_WITH_RECORDS: u64 = 4;
 
 /// Counted from the answer. After this, the other queriers are told that its record is not coming.
 const COMING_FOR: Duration = LATE_WITHIN.saturating_add(Duration::from_millis(1500));
-/// An answer that is not in a working ledger this long after its record closed is not being saved.
+/// An answer that is not in a working ledger this long after its record closed is not being saved. A
+/// monitor saves one only then, if a late match causes an event.
 const SAVED_WITHIN: Duration = Duration::from_secs(10);
 /// How long a record waits for a ledger that cannot take it.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
@@ -116,25 +117,14 @@ impl LateRecords {
 
     async fn close(&self, mut answer: Followed, late: oneshot::Receiver<Box<Late>>) {
         let (id, answered) = (answer.id, Instant::now());
-<<<<<<< HEAD
         let late = tokio::select! {
             late = late => late,
             never = self.save_drafts(&answer) => match never {},
         };
         let Ok(mut late) = late else { return };
-||||||| 9816bd34
-        let Ok(mut late) = late.await else { return };
-=======
-        let Ok(mut late) = late.await else { return };
-        let is_quiet = answer.is_quiet;
-        if is_quiet
-            && [&late.matched, &late.failed, &late.not_matched].iter().all(|it| it.is_empty())
-        {
-            return;
-        }
->>>>>>> draft
         if !late.not_matched.is_empty() || !late.failed.is_empty() {
-            // A clone may have come to light since the answer.
+            // A clone may have come to light since the answer, at any querier.
+            self.ledger.sync(Instant::now() + LONGEST_PAUSE).await.ok();
             answer.distrust(&late, &self.clones.doubts(answer.asked));
         }
         let now_ms = self.ledger.agreed_time_ms();
@@ -152,9 +142,6 @@ impl LateRecords {
         }
         if let Some(matches) = matches.clone() {
             matches.remember(&self.overlay).await;
-        }
-        if is_quiet {
-            return;
         }
         let (mut pause, closed_at) = (FIRST_PAUSE, Instant::now());
         while answered.elapsed() < GIVE_UP_AFTER {

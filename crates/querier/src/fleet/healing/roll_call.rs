@@ -15,12 +15,9 @@ use crate::deadlines::ledger_deadline;
 use crate::fleet::registry::Fleet;
 use crate::overlay::{Overlay, PROBED_AT_ONCE};
 use crate::refusal::Refusal;
-use crate::tables;
+use crate::tables::{self, RELAY_CALL, RELAY_CALL_REPLIES};
 
-/// One row, with the relays in question.
-const CALL: (&str, &str) = ("roll-call", "latest");
-/// By querier, those that did not answer it.
-const REPLIES: &str = "roll-call-replies";
+const ROW: &str = "latest";
 
 /// For as many relays as are pinged at once. The pings take half of this.
 const REPLIES_WITHIN: Duration = Duration::from_secs(3);
@@ -39,9 +36,9 @@ pub async fn silent_everywhere(
     relays: Vec<RelayId>,
 ) -> Result<BTreeSet<RelayId>, Refusal> {
     let call = Roll { number: rand::random(), relays: relays.into_iter().collect() };
-    let (mut changes, queriers) = (ledger.watch(REPLIES), registry.queriers.len());
+    let (mut changes, queriers) = (ledger.watch(RELAY_CALL_REPLIES), registry.queriers.len());
     ledger
-        .change(Change::new().put(CALL.0, CALL.1, tables::encode(&call)), ledger_deadline())
+        .change(Change::new().put(RELAY_CALL, ROW, tables::encode(&call)), ledger_deadline())
         .await?;
     let turns = call.relays.len().div_ceil(PROBED_AT_ONCE).max(1) as u32;
     let until = tokio::time::Instant::now() + REPLIES_WITHIN * turns;
@@ -49,7 +46,7 @@ pub async fn silent_everywhere(
     while replies.len() < queriers
         && let Ok(Ok(())) = tokio::time::timeout_at(until, changes.changed()).await
     {
-        replies = tables::all(ledger, REPLIES)?;
+        replies = tables::all(ledger, RELAY_CALL_REPLIES)?;
         replies.retain(|it| it.number == call.number);
     }
     if replies.len() * 2 <= queriers {
@@ -61,7 +58,7 @@ pub async fn silent_everywhere(
 /// Replies to every call.
 pub async fn answer(ledger: Ledger, fleet: Arc<Fleet>, overlay: Arc<Overlay>) {
     fleet.settled().await;
-    let mut calls = ledger.watch(CALL.0);
+    let mut calls = ledger.watch(RELAY_CALL);
     while calls.changed().await.is_ok() {
         if let Err(refusal) = reply(&ledger, &overlay).await {
             tracing::debug!(refusal.reason, "cannot say which relays answer");
@@ -70,12 +67,13 @@ pub async fn answer(ledger: Ledger, fleet: Arc<Fleet>, overlay: Arc<Overlay>) {
 }
 
 async fn reply(ledger: &Ledger, overlay: &Overlay) -> Result<(), Refusal> {
-    let Some(mut roll) = tables::get::<Roll>(ledger, CALL.0, CALL.1)? else { return Ok(()) };
+    let Some(mut roll) = tables::get::<Roll>(ledger, RELAY_CALL, ROW)? else { return Ok(()) };
     let relays = Vec::from_iter(roll.relays.iter().copied());
     for relay in overlay.running(relays, roll.relays.len(), (0, Instant::now())).await? {
         roll.relays.remove(&relay);
     }
-    let change = Change::new().put(REPLIES, &ledger.id().to_string(), tables::encode(&roll));
+    let change =
+        Change::new().put(RELAY_CALL_REPLIES, &ledger.id().to_string(), tables::encode(&roll));
     ledger.change(change, ledger_deadline()).await?;
     Ok(())
 }

@@ -27,15 +27,9 @@ use crate::fleet::enroller::Enroller;
 use crate::fleet::enrolment_request::{EnrolmentRequest, REVOKED};
 use crate::fleet::registry::Fleet;
 use crate::fleet::relay_addresses;
-<<<<<<< HEAD
+use crate::fleet::relay_paths::{ZONE_CHANGE, check_zone, zone_change};
 use crate::fleet::restore::gate::Gate;
 use crate::fleet::restore::recovery::Recovery;
-||||||| 9816bd34
-use crate::fleet::restore::mark::Mark;
-=======
-use crate::fleet::relay_paths::{ZONE_CHANGE, check_zone, zone_change};
-use crate::fleet::restore::mark::Mark;
->>>>>>> draft
 use crate::fleet::turned_away::{self, Applicant};
 use crate::http::connections::Connection;
 use crate::http::downloads::Downloads;

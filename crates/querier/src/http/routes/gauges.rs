@@ -7,20 +7,15 @@ use prometheus::{Gauge, IntCounterVec, IntGaugeVec, Opts, Registry, TextEncoder}
 use tallyproof_api::monitor::{BlindSpot::StoresUnheard, Health, Monitor};
 use tallyproof_api::outages::OutageState;
 use tallyproof_api::token::Role;
-use tallyproof_ledger::Ledger;
 use tallyproof_presence::State;
 use tallyproof_protocol::Querier;
 use tallyproof_registry::ExtraPath;
 
-use crate::blocking::run_blocking;
 use crate::fleet::quarantine;
 use crate::fleet::restore::gate::Gate;
 use crate::http::state::AppState;
 use crate::metrics::{new_registry, register};
-use crate::monitors::listing::{Condition, conditions};
-
-/// So many monitors have gauges of their own, those in trouble first.
-const MONITORS_WITH_GAUGES: usize = 500;
+use crate::monitors;
 
 /// Renders the counters, and gauges that are read at the time of the call.
 pub async fn render(app: &AppState, secret: &str) -> String {
@@ -98,11 +93,8 @@ pub async fn render(app: &AppState, secret: &str) -> String {
         );
         let help = "How fast a sweep would start here. The others copy it from the sweeper.";
         gauge("pace_hosts_per_second", help, state.hosts_per_s as u64);
-        gauge(
-            "sweeper_epoch",
-            "Rises by one with each new sweeper.",
-            app.overlay.role.epoch().into(),
-        );
+        let help = "Rises by one with each new sweeper.";
+        gauge("sweeper_epoch", help, app.overlay.role.epoch().into());
         gauge("sweeps_started", "Sweeps since this querier started.", state.sweeps_started.into());
         gauge("open_sweeps", "Sweeps in progress here.", state.open_sweeps as u64);
         gauge(
@@ -131,45 +123,15 @@ pub async fn render(app: &AppState, secret: &str) -> String {
             health.named_relays.len() as u64,
         );
     }
-<<<<<<< HEAD
     encode(&[app.metrics.gather(), gauges.gather()].concat())
 }
 
 fn encode(families: &[MetricFamily]) -> String {
     TextEncoder::new().encode_to_string(families).expect("every family has a name and a sample")
-||||||| 9816bd34
-    monitor_gauges(&gauges, &monitors::list(&app.ledger, Role::Reader).unwrap_or_default());
-    let families = [app.metrics.gather(), gauges.gather()].concat();
-    TextEncoder::new().encode_to_string(&families).expect("every family has a name and a sample")
-=======
-    let (shared, ledger) = (gauges.clone(), app.ledger.clone());
-    run_blocking(move || monitor_gauges(&shared, &ledger)).await;
-    let families = [app.metrics.gather(), gauges.gather()].concat();
-    TextEncoder::new().encode_to_string(&families).expect("every family has a name and a sample")
->>>>>>> draft
 }
 
 /// Monitors are read from the ledger, so every querier reports these gauges.
-fn monitor_gauges(gauges: &Registry, ledger: &Ledger) {
-    let Ok(mut all) = conditions(ledger) else { return };
-    let options = Opts::new("monitors", "All monitors, by the first condition that each has.");
-    let totals = register(gauges, IntGaugeVec::new(options, &["condition"]));
-    for (condition, label) in [
-        (Condition::Firing, "firing"),
-        (Condition::Clearing, "clearing"),
-        (Condition::Overdue, "overdue"),
-        (Condition::Unhealthy, "unhealthy"),
-        (Condition::CallsPending, "calls_pending"),
-        (Condition::Doubtful, "doubtful"),
-        (Condition::Ok, "ok"),
-    ] {
-        let count = all.iter().filter(|it| it.0 == condition).count();
-        totals.with_label_values(&[label]).set(count as i64);
-    }
-    // The latest alarms first, so that old ones cannot keep a new one from its alert.
-    all.sort_by_key(|(condition, it)| (*condition, std::cmp::Reverse(it.state.firing_since)));
-    let shown = all.iter().take(MONITORS_WITH_GAUGES);
-    let monitors = Vec::from_iter(shown.filter_map(|it| it.1.view(ledger, Role::Reader).ok()));
+fn monitor_gauges(gauges: &Registry, monitors: &[Monitor]) {
     let gauge = |name: &str, help: &str, read: fn(&Monitor) -> Option<i64>| {
         let options = Opts::new(format!("monitor_{name}"), help);
         let gauge = register(gauges, IntGaugeVec::new(options, &["monitor"]));

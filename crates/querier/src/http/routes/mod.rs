@@ -132,7 +132,6 @@ fn documented() -> OpenApiRouter<AppState> {
         .routes(routes!(content::pieces))
         .routes(routes!(feeds::hashes).layer(DefaultBodyLimit::max(feeds::MAX_BODY_BYTES)))
         .routes(routes!(monitors::list))
-        .routes(routes!(monitors::apply).layer(DefaultBodyLimit::max(monitors::MAX_SET_BYTES)))
         .routes(routes!(monitors::show, monitors::set, monitors::delete))
         .routes(routes!(monitors::excuse))
         .routes(routes!(lists::list))

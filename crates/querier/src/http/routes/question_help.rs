@@ -52,58 +52,6 @@ impl FromRef<AppState> for FactNames {
     }
 }
 
-<<<<<<< HEAD
-||||||| 9816bd34
-impl FactNames {
-    async fn unknown_in(&self, question: &Question) -> Vec<Unknown> {
-        let known = known(self).await;
-        let unknown = question.names().iter().filter(|name| !known.contains_key(*name));
-        let describe = |name: &String| {
-            let nearest = nearest(name, known.keys().map(String::as_str));
-            let warning = explain::unknown_fact(name, nearest);
-            Unknown { name: name.clone(), nearest: nearest.map(Into::into), warning }
-        };
-        unknown.map(describe).collect()
-    }
-
-    /// What `/v1/check` says of a valid expression, in sentences.
-    pub async fn doubts_about(&self, expression: &str) -> Vec<String> {
-        let Ok(question) = Question::compile(expression) else { return Vec::new() };
-        let unknown = self.unknown_in(&question).await.into_iter().map(|it| it.warning);
-        unknown.chain(lint(expression).warnings).collect()
-    }
-}
-
-=======
-/// The facts that were known at one moment.
-pub struct KnownFacts(Vec<String>);
-
-impl FactNames {
-    pub async fn read(&self) -> KnownFacts {
-        KnownFacts(known(self).await.into_keys().collect())
-    }
-}
-
-impl KnownFacts {
-    fn unknown_in(&self, question: &Question) -> Vec<Unknown> {
-        let unknown = question.names().iter().filter(|name| !self.0.contains(name));
-        let describe = |name: &String| {
-            let nearest = nearest(name, self.0.iter().map(String::as_str));
-            let warning = explain::unknown_fact(name, nearest);
-            Unknown { name: name.clone(), nearest: nearest.map(Into::into), warning }
-        };
-        unknown.map(describe).collect()
-    }
-
-    /// What `/v1/check` says of a valid expression, in sentences.
-    pub fn doubts_about(&self, expression: &str) -> Vec<String> {
-        let Ok(question) = Question::compile(expression) else { return Vec::new() };
-        let unknown = self.unknown_in(&question).into_iter().map(|it| it.warning);
-        unknown.chain(lint(expression).warnings).collect()
-    }
-}
-
->>>>>>> draft
 /// List the facts and labels that hosts are known to have
 #[utoipa::path(get, path = "/v1/facts", tag = "questions",
     responses((status = 200, description = "Facts from the config and recent answers.",
@@ -128,13 +76,7 @@ pub async fn check(
     super::slips::refuse(&draft.expression, None)?;
     period::check(draft.since_s, std::slice::from_ref(&question)).map_err(Refusal::bad_request)?;
     indicators::check(&names.ledger, &question).await?;
-<<<<<<< HEAD
     let unknown = names.unknown_among(question.names()).await;
-||||||| 9816bd34
-    let unknown = names.unknown_in(&question).await;
-=======
-    let unknown = names.read().await.unknown_in(&question);
->>>>>>> draft
     let Lint { mut warnings, fixed } = lint(&draft.expression);
     warnings.extend(
         lists::check(&names.ledger, &question).await?.warnings.into_iter().map(|it| it.sentence),
