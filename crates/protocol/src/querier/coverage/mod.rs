@@ -14,9 +14,9 @@ use std::{
 use tallyproof_question::Question;
 use tallyproof_registry::{AgentId, StoreId};
 use tallyproof_sketch::{
-    AgentSet, Answer, AskOptions, Checked, Coverage, DirectPath, Evidence, Grouping, HostCounts,
-    HostSets, MAX_LISTED_HOSTS, Missed, Obstacle, OpenedWitness, Opening, Proof, Query, Sketch,
-    Statement, StoreMatches, Verdict, WaitedFor,
+    AgentSet, Answer, AskOptions, Checked, Coverage, DirectPath, Evidence, Extensions, Grouping,
+    HostCounts, HostSets, MAX_LISTED_HOSTS, Missed, Obstacle, OpenedWitness, Opening, Proof, Query,
+    Sketch, Statement, StoreMatches, Verdict, WaitedFor,
 };
 
 use super::{
@@ -220,7 +220,7 @@ impl Collected {
             proofs: std::mem::take(&mut self.proofs),
             suspected_relays: std::mem::take(&mut self.suspected_relays),
             suspected_forgers: std::mem::take(&mut self.suspected_forgers),
-            obstacle: self.obstacle,
+            extensions: Extensions::new(self.obstacle),
         };
         (statement.witnesses, statement.not_awaited) = self.testimony(&statement);
         statement.complete &= !statement.rests_on_nobody();

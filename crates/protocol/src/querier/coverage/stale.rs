@@ -7,6 +7,11 @@ use tallyproof_registry::AgentId;
 use super::{Collected, EarlierMatches};
 
 impl Collected {
+    /// The run of this host that was heard, or else the one that the sweep took to have leave.
+    pub fn run_of(&self, agent: AgentId) -> u32 {
+        self.receipts.run(agent)
+    }
+
     pub fn registry_version(&self) -> u32 {
         self.receipts.topology.registry.version
     }
