@@ -4,12 +4,12 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tallyproof_protocol::content::{Catalogue, Cover};
 use tallyproof_protocol::wire::{
-    Aggregate, Announcement, Call, Contents, Definitions, Down, Errand, Frame, FromAgent, Kind,
+    AGENT_VERSION, Aggregate, Announcement, Call, Contents, Definitions, Down, Errand, Frame, FromAgent, Kind,
     LinkKey, Missing, MovedStore, Order, Poll, Pong, Prompt, QueriersHash, Seats, Sweep, ToAgent,
     ToCollector, Up, VERSION,
 };
 use tallyproof_registry::{AgentId, Bytes, RelayId, StoreId};
-use tallyproof_sketch::{AskOptions, Receipt, ReceiptKey, Verdict};
+use tallyproof_sketch::{AskOptions, Receipt, ReceiptKey, Verdict, values::HostValue};
 
 use crate::examples::Examples;
 use crate::samples::Samples;
@@ -17,16 +17,36 @@ use crate::{DIGEST, key};
 
 #[test]
 fn datagrams_change_only_with_their_version() {
-    let mut aggregate = Aggregate::single(3, receipt(2));
-    assert!(aggregate.insert(70, Receipt { run: Some(0x0102_0304), ..receipt(64) }));
-    let examples = Examples::default().given(aggregate);
-    let mut samples = Samples::default();
-    add_messages(&mut samples, &examples);
+    let (examples, mut samples) = (examples(), Samples::default());
+    add_messages(&mut samples, &examples, VERSION);
+    let Order { route, task, .. } = examples.one();
+    let order = Order::new(&link(), &DIGEST, route, task);
+    samples.bytes("an order's MAC", &order.mac);
+    samples.bytes("an order's pass", &order.pass_under(&link(), &DIGEST));
+    samples.postcard("an announcement", &Announcement::new(&key(1), 300));
+    let signed = examples.one::<Sweep>().sign_with(Some(examples.one()), &key(1));
+    samples.bytes("a sweep with an extent", &signed.bytes);
+    samples.assert_are_those_in(&format!("datagrams-{VERSION}.txt"));
+}
+
+#[test]
+fn datagrams_on_the_links_of_agents_change_only_with_their_own_version() {
+    let (examples, mut samples) = (examples(), Samples::default());
+    add_messages(&mut samples, &examples, AGENT_VERSION);
+    let queriers = ["192.0.2.1:6441", "[2001:db8::1]:6441"].map(|it| it.parse().unwrap());
+    samples.postcard("what follows a knock", &QueriersHash::of(&queriers));
     add_packed_fields(&mut samples);
-    add_authenticators(&mut samples, &examples);
+    add_values(&mut samples);
+    add_authenticators(&mut samples);
     add_sweeps(&mut samples, &examples);
     add_content(&mut samples, &examples);
-    samples.assert_are_those_in(&format!("datagrams-{VERSION}.txt"));
+    samples.assert_are_those_in(&format!("agents-datagrams-{AGENT_VERSION}.txt"));
+}
+
+fn examples() -> Examples {
+    let mut aggregate = Aggregate::single(3, receipt(2));
+    assert!(aggregate.insert(70, Receipt { run: Some(0x0102_0304), ..receipt(64) }));
+    Examples::default().given(aggregate)
 }
 
 fn link() -> LinkKey {
@@ -43,8 +63,9 @@ fn receipt(queries: usize) -> Receipt {
     receipt_key().seal(&DIGEST, AgentId(7), queries, verdicts)
 }
 
-fn add_messages(samples: &mut Samples, examples: &Examples) {
-    for (_, kind) in examples.of::<Kind>().into_iter().skip(1) {
+fn add_messages(samples: &mut Samples, examples: &Examples, version: u8) {
+    let kinds = examples.of::<Kind>().into_iter().skip(1);
+    for (_, kind) in kinds.filter(|it| it.1.version() == version) {
         let add = match kind {
             Kind::ToAgent => add_kind::<ToAgent>,
             Kind::FromAgent => add_kind::<FromAgent>,
@@ -55,11 +76,16 @@ fn add_messages(samples: &mut Samples, examples: &Examples) {
             Kind::Pong => add_kind::<Pong>,
             Kind::Call => add_kind::<Call>,
             Kind::ToSource => add_kind::<Missing>,
+            Kind::HuntRequest | Kind::HuntReply => add_secret_kind,
         };
         add(samples, examples, kind);
     }
-    let queriers = ["192.0.2.1:6441", "[2001:db8::1]:6441"].map(|it| it.parse().unwrap());
-    samples.postcard("what follows a knock", &QueriersHash::of(&queriers));
+}
+
+fn add_secret_kind(samples: &mut Samples, _: &Examples, kind: Kind) {
+    let mut datagram = Vec::new();
+    link().write_secret(&mut datagram, kind, 0x0a0b_0c0d, &"a message");
+    samples.bytes(format!("{kind:?}: its encryption"), &datagram);
 }
 
 fn add_kind<T>(samples: &mut Samples, examples: &Examples, kind: Kind)
@@ -86,19 +112,26 @@ fn add_packed_fields(samples: &mut Samples) {
     }
 }
 
-fn add_authenticators(samples: &mut Samples, examples: &Examples) {
-    let Order { route, task, .. } = examples.one();
-    let order = Order::new(&link(), &DIGEST, route, task);
-    samples.bytes("an order's MAC", &order.mac);
-    samples.bytes("an order's pass", &order.pass_under(&link(), &DIGEST));
+fn add_values(samples: &mut Samples) {
+    let (key, value) = (receipt_key(), HostValue::string("7.2"));
+    let (fingerprints, verdicts) = ([value.fingerprint(&DIGEST); 2], [Verdict::Match; 2]);
+    let grouped = key.seal_with(&DIGEST, AgentId(7), 2, verdicts.into_iter().collect(), &fingerprints);
+    samples.postcard("a receipt with fingerprints", &grouped);
+    let mut aggregate = Aggregate::single(3, receipt(2));
+    assert!(aggregate.insert(70, grouped));
+    samples.postcard("an aggregate in which one host has fingerprints", &aggregate);
+    samples.bytes("a text request's token", &key.text_token(&DIGEST, AgentId(7), 5).0);
+    samples.bytes("the text of a value", &key.seal_text(&DIGEST, &value.to_bytes()));
+}
+
+fn add_authenticators(samples: &mut Samples) {
     samples.bytes("a witness request's token", &receipt_key().token(&DIGEST, AgentId(7), 5).0);
-    samples.postcard("an announcement", &Announcement::new(&key(1), 300));
     let on_lan = LinkKey::of_store(&key(1).question_secret(), StoreId(4));
     let direct = LinkKey::direct(&key(1).number_secret(AgentId(7)));
     for (name, key) in [("a LAN's key", on_lan), ("a direct path's key", direct)] {
         let mut datagram = Vec::new();
-        key.write(&mut datagram, Kind::Pong, 1, &Pong { number: 2 }, &[]);
-        samples.bytes(name, &datagram);
+        key.write(&mut datagram, Kind::ToAgent, 1, &2_u8, &[]);
+        samples.bytes(format!("a datagram under {name}"), &datagram);
     }
 }
 
@@ -116,14 +149,14 @@ fn add_sweeps(samples: &mut Samples, examples: &Examples) {
     let prompts = [
         &Prompt::from("indicators['skimmer']"),
         &Prompt::new("true", AskOptions { patience: None, ..examples.one() }),
-        &Prompt::trial(),
+        &Prompt::with_errand("true", Errand::Why([7; 16])),
     ];
     let definitions = Definitions([("skimmer".into(), "its digest".into())].into());
     let contents = Contents { prompts: &prompts, hint: examples.one(), definitions: &definitions };
     let nonce = Sweep::nonce(1_800_000_000, [0x4e; 16]);
     let sweep = Sweep::new(examples.one(), 300, nonce, contents, &secret);
-    let signed = sweep.sign_with(Some(examples.one()), &fleet);
-    samples.bytes("a sweep with questions and an extent", &signed.bytes);
+    let signed = sweep.sign(&fleet);
+    samples.bytes("a sweep with questions, one of them grouped", &signed.bytes);
     samples.bytes("that sweep's ID", &signed.id().0);
     samples.bytes("the digest of that sweep's second query", &signed.query(1).unwrap().digest().0);
 }

@@ -6,8 +6,8 @@ use tallyproof_registry::{
     AgentId, Amendment, Registry, RelayId, RelayView, RelayViewDelta, RotationStep,
 };
 use tallyproof_sketch::{
-    AgentSet, AskOptions, Evidence, GroupValue, LateRecord, Opening, Query, Report, Statement,
-    Verdict, Witness,
+    AgentSet, AskOptions, Evidence, Extensions, GroupValue, LateRecord, Obstacle, Opening, PerWitness, Query, Report, Statement,
+    Verdict, Witness, values::HostValue,
 };
 
 use crate::examples::Examples;
@@ -20,7 +20,8 @@ fn evidence_changes_only_with_its_version() {
     let examples = Examples::default()
         .given(Statement::VERSION)
         .given(AgentSet::from_iter([3, 70].map(AgentId)))
-        .given(Some(GroupValue::of("\"7.2\"")));
+        .given(None::<GroupValue>)
+        .given(Extensions::new(Some(Obstacle::Overload)));
     let mut samples = Samples::default();
     for (name, (statement, count, status, signature)) in examples.of() {
         samples.json(name, &Evidence { statement, count, status, signature });
@@ -63,8 +64,8 @@ fn add_testimony(samples: &mut Samples, examples: &Examples) {
     let mut witnesses = Vec::new();
     for (name, verdict) in examples.of::<Verdict>().into_iter().skip(1) {
         let opening = Opening::new(&key(1).number_secret(agent), &DIGEST, verdict);
-        let with_value = Opening { value: GroupValue::of("\"7.2\""), ..opening };
-        for (version, opening, options) in [(1, opening, &plain), (2, with_value, &grouped)] {
+        let with_value = Opening { fingerprint: HostValue::string("7.2").fingerprint(&DIGEST), ..opening };
+        for (version, opening, options) in [(1, opening, &plain), (3, with_value, &grouped)] {
             let seal = opening.seal(options.wording("true"));
             let witness = Witness::sign(&key(2), &DIGEST, agent, seal);
             samples.postcard(format!("witness v1, seal v{version}: {name}"), &witness);
@@ -72,8 +73,10 @@ fn add_testimony(samples: &mut Samples, examples: &Examples) {
         }
     }
     let agent_key = |_| Some(key(2).public());
-    let report = Report::sign(&key(3), &DIGEST, RelayId(200), witnesses[..2].into(), agent_key);
-    samples.postcard("report v2", &report.unwrap());
+    let report = |query: &_, witnesses: &[Witness]| Report::sign(&key(3), query, RelayId(200), witnesses.into(), agent_key).unwrap();
+    samples.postcard("report v2 of a plain witness", &report(&DIGEST.into(), &witnesses[..1]));
+    let queries = PerWitness::new([DIGEST, query.digest()]).unwrap();
+    samples.postcard("report v3", &report(&queries, &witnesses[..2]));
 
     for (name, record) in examples.of::<LateRecord>() {
         samples.json(format!("late v1: {name}"), &record.signed(300, &key(1)));
