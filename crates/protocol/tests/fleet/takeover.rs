@@ -5,6 +5,7 @@ mod doubts;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use rand::RngExt;
 use tallyproof_protocol::{
     Claim, Copies, Outbox, Prompt, Querier, Reach, Ticket, Time,
     succession::{Reign, Roles},

@@ -92,8 +92,8 @@ fn a_proof_that_no_longer_holds_is_left_out_of_evidence_and_its_relay_is_still_n
     let mut world = World::new(240, 12, 3, 11);
     assert_exactly(&world.ask("n < 30"), 30);
     let (relay, query_digest) = (world.store_relays(0)[0], world.sweeps[0].digest);
-    let report = Report::sign(&key(port(relay)), &query_digest, relay, Vec::new(), |_| None);
-    world.querier.set_quarantine(vec![Proof { query_digest, report: report.unwrap() }]);
+    let report = Report::sign(&key(port(relay)), &query_digest.into(), relay, Vec::new(), |_| None);
+    world.querier.set_quarantine(vec![Proof::new(query_digest.into(), report.unwrap())]);
     let [convicted] = &named(relay, Offence::ForgedWitness)[..] else { unreachable!() };
     let unproven = NamedRelay { proven: false, ..convicted.clone() };
     assert_eq!(world.ask("n < 30").named_relays, [unproven]);
