@@ -133,13 +133,17 @@ fn check(evidence: &Value) -> Result<Answer, Rejection> {
 /// rejected.
 #[track_caller]
 fn rejection_of_signed(alter: impl FnOnce(&mut Value)) -> Rejection {
+    check(&signed_after(alter)).unwrap_err()
+}
+
+fn signed_after(alter: impl FnOnce(&mut Value)) -> Value {
     let mut evidence = GENUINE.clone();
     alter(&mut evidence);
     evidence.as_object_mut().unwrap().remove("signature");
     evidence.sort_all_objects();
     let text = [b"tallyproof evidence v1".as_slice(), &Sha256::digest(evidence.to_string())];
     evidence["signature"] = json!(fleet_key().sign(&text.concat()));
-    check(&evidence).unwrap_err()
+    evidence
 }
 
 /// The JSON pointer of every value, and of everything inside it.
@@ -330,9 +334,18 @@ fn a_querier_cannot_convict_a_relay_that_did_not_sign() {
 }
 
 #[test]
+fn an_unknown_extension_is_skipped_and_is_covered_by_the_signature() {
+    let extensions = json!({ "1": "a later obstacle", "99": { "later": [1, "two"] } });
+    let mut evidence = signed_after(|it| it["extensions"] = extensions);
+    assert_eq!(check(&evidence).unwrap(), check(&GENUINE).unwrap());
+    evidence["extensions"]["99"]["later"][0] = json!(2);
+    assert_eq!(check(&evidence), Err(Rejection::BadSignature));
+}
+
+#[test]
 fn a_later_version_is_refused_with_advice_whatever_its_fields() {
-    let rejection = check(&json!({"version": 5})).unwrap_err();
-    assert!(rejection.to_string().contains("version 5 needs a newer release"), "{rejection}");
+    let rejection = check(&json!({"version": 6})).unwrap_err();
+    assert!(rejection.to_string().contains("version 6 needs a newer release"), "{rejection}");
 }
 
 #[test]

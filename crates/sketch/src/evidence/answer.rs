@@ -116,6 +116,9 @@ impl Statement {
             ))]);
         }
         answer.allow_for_unregistered(unregistered.into());
+        if registry_incomplete {
+            answer.allow_for_every_host();
+        }
         if registry_incomplete && self.coverage.open_ended {
             answer.allow_for_any_number();
         }
@@ -143,9 +146,6 @@ impl Statement {
     /// cutoff to the whole fleet. That sample's size is known, and need not be estimated from the
     /// cutoff, which takes all the noise out of a verdict that nearly every host gives.
     fn estimates(&self, members: &[AgentId]) -> [u64; 2] {
-        if self.witnesses.is_empty() {
-            return [0; 2];
-        }
         let (cutoffs, mut covered) = ([self.cutoff, self.complement_cutoff], [0_u32; 2]);
         for rank in members.iter().map(|&agent| Rank::of(&self.rank_key, agent)) {
             covered = [0, 1].map(|at| covered[at] + u32::from(cutoffs[at].covers(rank)));
