@@ -14,7 +14,6 @@ pub const GROUPS: [(&str, &[&str]); 5] = [
             "hunt",
             "stack",
             "answer",
-            "report",
             "verify",
             "monitor",
             "list",
