@@ -4,7 +4,6 @@ use std::{cell::Cell, collections::BTreeSet, rc::Rc, time::Duration};
 
 use tallyproof_protocol::{
     Outbox, Reach, Time,
-    succession::{Fitness, Lead},
     wire::{Down, FromAgent, Kind, Order, Request, ToAgent, Work},
 };
 use tallyproof_sketch::{Answer, Status};
@@ -541,11 +540,6 @@ fn gauge_while_asking(world: &mut World, questions: usize) -> Vec<Reach> {
     (0..5 * questions).map(gauge).collect()
 }
 
-fn lead(of: Reach, over: Reach) -> Lead {
-    let [of, over] = [of, over].map(|fleet| Fitness { fleet, ..Fitness::default() });
-    of.lead_over(over)
-}
-
 /// Loss in bursts does this to nearly every answer.
 #[test]
 fn a_few_late_witnesses_cost_no_answer_in_a_fleet_that_is_near_its_limit() {
@@ -561,21 +555,21 @@ fn a_few_late_witnesses_cost_no_answer_in_a_fleet_that_is_near_its_limit() {
 }
 
 #[test]
-fn a_busy_sweeper_that_has_lost_a_top_relay_is_outdone_by_a_querier_that_has_not() {
+fn a_busy_sweeper_that_has_lost_a_top_relay_says_so_to_the_other_queriers() {
     let mut world = near_its_limit(20);
     let sound = *gauge_while_asking(&mut world, 6).last().unwrap();
     let top = port(world.primary_routes()[&0][0]);
     world.drop_if(move |sent| sent.from == top);
     gauge_while_asking(&mut world, 6);
-    assert!(gauge_while_asking(&mut world, 14).into_iter().all(|it| lead(sound, it) > Lead::None));
+    assert!(gauge_while_asking(&mut world, 14).iter().all(|it| it.top_relays < sound.top_relays));
 }
 
 /// The sweeper's own link is slow, and loses the orders for six stores. Another querier would do well.
 #[test]
-fn a_sweeper_whose_own_slow_link_spoils_its_answers_is_outdone_by_a_wide_lead() {
+fn a_sweeper_whose_own_slow_link_spoils_its_answers_says_that_most_pings_are_lost() {
     on_most_seeds((6, 6), 22, |seed| {
         let mut world = near_its_limit(seed);
-        let sound = *gauge_while_asking(&mut world, 4).last().unwrap();
+        gauge_while_asking(&mut world, 4);
         let mut processor = std::mem::replace(&mut world.queue, Box::new(|_| None));
         world.queue =
             Box::new(move |sent| if sent.to() == 0 { Some(ms(900)) } else { processor(sent) });
@@ -589,7 +583,7 @@ fn a_sweeper_whose_own_slow_link_spoils_its_answers_is_outdone_by_a_wide_lead() 
         });
         gauge_while_asking(&mut world, 4);
         let gauged = gauge_while_asking(&mut world, 10);
-        assert!(gauged.into_iter().all(|it| lead(sound, it) == Lead::Wide), "they stay suspect");
+        assert!(gauged.iter().all(|it| it.loss_percent > 50), "they stay suspect");
     });
 }
 
