@@ -50,22 +50,6 @@ impl AgentSet {
         })
     }
 
-    /// The agents that are in either set.
-    pub fn with(&self, other: &Self) -> Self {
-        let mut bitmap = self.bitmap.clone();
-        bitmap.resize(bitmap.len().max(other.bitmap.len()), 0);
-        bitmap.iter_mut().zip(&other.bitmap).for_each(|(own, other)| *own |= other);
-        Self { bitmap, compressed: OnceLock::new() }
-    }
-
-    /// The agents that are not in `other`.
-    pub fn without(&self, other: &Self) -> Self {
-        let mut bitmap = self.bitmap.clone();
-        bitmap.iter_mut().zip(&other.bitmap).for_each(|(own, other)| *own &= !other);
-        bitmap.truncate(bitmap.iter().rposition(|&it| it != 0).map_or(0, |last| last + 1));
-        Self { bitmap, compressed: OnceLock::new() }
-    }
-
     fn words(&self) -> impl Iterator<Item = u64> {
         let ((whole, rest), mut last) = (self.bitmap.as_chunks(), [0; 8]);
         last[..rest.len()].copy_from_slice(rest);
@@ -110,8 +94,6 @@ impl<'de> Deserialize<'de> for AgentSet {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use rand::{RngExt, SeedableRng, rngs::StdRng};
     use serde_json::json;
 
@@ -135,20 +117,6 @@ mod tests {
             let bytes = json!(set).as_str().unwrap().len() / 2;
             assert!(bytes <= most_bytes, "{bytes} at {share}");
             assert_eq!(serde_json::from_value::<AgentSet>(json!(set)).unwrap(), set);
-        }
-    }
-
-    #[test]
-    fn sets_of_any_lengths_are_joined_and_taken_from_each_other() {
-        let mut rng = StdRng::seed_from_u64(2);
-        for lengths in [[0, 70], [64, 65], [200, 7], [129, 128]] {
-            let [a, b] = lengths.map(|it| {
-                BTreeSet::from_iter((0..it).filter(|_| rng.random_bool(0.6)).map(AgentId))
-            });
-            let [one, other] = [&a, &b].map(|it| AgentSet::from_iter(it.iter().copied()));
-            assert!(one.with(&other).iter().eq(&a | &b));
-            assert!(one.without(&other).iter().eq(&a - &b));
-            assert_eq!(one.len(), a.len() as u64);
         }
     }
 
