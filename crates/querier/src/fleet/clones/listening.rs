@@ -15,7 +15,7 @@ use tallyproof_registry::AgentId;
 const LINKS_WITHIN: Duration = Duration::from_secs(2);
 /// Sweeps are far more frequent than this, unless no host can be asked at all.
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
-/// A leader that has not looked for this long may have had no majority, so that nobody could ask.
+/// A sweeper that has not looked for this long may have had no majority, so that nobody could ask.
 const LONGEST_ABSENCE: Duration = Duration::from_secs(3);
 
 /// An agent that has started, and has no leave.
@@ -80,7 +80,7 @@ impl Listening {
         self.asked(newcomer, now).is_older = true;
     }
 
-    /// Goes on from where the last leader was.
+    /// Goes on from where the last sweeper was.
     pub fn take_over(
         &mut self,
         newcomers: Vec<Newcomer>,
@@ -112,7 +112,7 @@ impl Listening {
         Finding::Alone
     }
 
-    /// Only time for which a leader has been there to be asked counts.
+    /// Only time for which a sweeper has been there to be asked counts.
     pub fn forget_lapsed(&mut self, now: Instant) {
         if self.looked_at.replace(now).is_some_and(|at| now >= at + LONGEST_ABSENCE) {
             self.newcomers.values_mut().for_each(|asked| asked.last = now);

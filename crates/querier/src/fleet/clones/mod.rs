@@ -37,13 +37,13 @@ use crate::refusal::Refusal;
 use crate::tables::{self, CLONES, NEWCOMERS};
 
 const RENEW_AFTER: SignedDuration = SignedDuration::from_secs(REPORT_EVERY_S as i64);
-/// Only time for which a leader has been there to take reports counts.
+/// Only time for which a sweeper has been there to take reports counts.
 const LEASE: Duration = Duration::from_secs(5 * REPORT_EVERY_S as u64);
 /// One image may be on thousands of machines. This bounds the rows and the writes for one key.
 const MAX_PER_HOST: usize = 20;
-/// The time that an agent may need to try every querier, while some are frozen or have no leader.
+/// The time that an agent may need to try every querier, while some are frozen or have no sweeper.
 const TRIES_ALL_WITHIN: Duration = Duration::from_secs(30);
-/// Ample for a request to get from its route to the leader's judgement.
+/// Ample for a request to get from its route to the sweeper's judgement.
 const ONE_REQUEST: Duration = Duration::from_secs(1);
 const ROW: &str = "silent";
 
@@ -72,7 +72,7 @@ pub struct Clones {
 type Rows = Arc<Vec<(String, Revision)>>;
 type Table = (Rows, Arc<Vec<Lease>>);
 
-/// What the leader's sweeps have shown of the run that a newcomer would replace.
+/// What the sweeper's sweeps have shown of the run that a newcomer would replace.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Listened {
     pub finding: Finding,
@@ -121,8 +121,8 @@ impl Clones {
         }
     }
 
-    /// At the leader, judges whether another agent is answering with a newcomer's key. The next
-    /// leader knows of the newcomer before this returns.
+    /// At the sweeper, judges whether another agent is answering with a newcomer's key. The next
+    /// sweeper knows of the newcomer before this returns.
     pub async fn listen(&self, newcomer: Newcomer) -> Result<Listened, Refusal> {
         let (agent, registry) = (newcomer.agent, self.fleet.registry());
         let store = registry.agents.get(agent.index()).map(|it| it.store);
@@ -145,13 +145,13 @@ impl Clones {
         Ok(Listened { finding })
     }
 
-    /// Remembers an agent that asks for leave to answer, in case no leader can be told of it.
+    /// Remembers an agent that asks for leave to answer, in case no sweeper can be told of it.
     pub fn note_unjudged(&self, newcomer: Newcomer) {
         let now = Instant::now();
         self.unjudged().note(newcomer, Some(now), now + longest_pause(newcomer) + TRIES_ALL_WITHIN);
     }
 
-    /// Treats a clone whose report could not be saved as an agent that no leader has heard of.
+    /// Treats a clone whose report could not be saved as an agent that no sweeper has heard of.
     pub fn note_unsaved(&self, clone: Newcomer) {
         if !self.has_lease()(&clone) {
             self.note_unjudged(clone);
@@ -162,7 +162,7 @@ impl Clones {
         self.unjudged().forget(newcomer);
     }
 
-    /// Returns the agents of which the leader must be told. None lapses while there is no leader.
+    /// Returns the agents of which the sweeper must be told. None lapses while there is no sweeper.
     pub fn tidy_unjudged(&self) -> Vec<(Newcomer, Duration)> {
         let (now, has_lease) = (Instant::now(), self.has_lease());
         let is_settled = |it: &Newcomer| self.has_started(it) || has_lease(it);
@@ -170,7 +170,7 @@ impl Clones {
         self.unjudged().before(now).filter(|(it, _)| self.has_a_rival(it)).collect()
     }
 
-    /// At the leader, takes what [`Self::tidy_unjudged`] returned at another querier.
+    /// At the sweeper, takes what [`Self::tidy_unjudged`] returned at another querier.
     pub fn take_unjudged(&self, newcomers: Vec<(Newcomer, Duration)>) {
         let (mut unjudged, now) = (self.unjudged(), Instant::now());
         newcomers.into_iter().for_each(|(it, left)| unjudged.note(it, None, now + left));
@@ -188,15 +188,15 @@ impl Clones {
         running.is_some_and(|run| run != newcomer.run)
     }
 
-    /// At the leader, doubts a host at once: a run that was taken for dead is still alive.
+    /// At the sweeper, doubts a host at once: a run that was taken for dead is still alive.
     pub async fn displaced(&self, agent: AgentId, run: u32) {
         self.listening().displaced(Newcomer { agent, run }, Instant::now());
-        if self.ledger.is_leader() {
+        if self.overlay.role.is_mine() {
             self.save_newcomers().await.ok();
         }
     }
 
-    /// Takes in the last leader's newcomers, from this querier's copy of the ledger.
+    /// Takes in the last sweeper's newcomers, from this querier's copy of the ledger.
     pub async fn take_over(&self) -> Result<(), Refusal> {
         let mut saved = self.saved.lock().await;
         let row = self.ledger.get(NEWCOMERS, ROW)?;
@@ -211,7 +211,7 @@ impl Clones {
         Ok(())
     }
 
-    /// At the leader, forgets the newcomers that have stopped asking and the leases that have run out.
+    /// At the sweeper, forgets the newcomers that have stopped asking and the leases that have run out.
     pub async fn tidy(&self) -> Result<(), Refusal> {
         self.listening().forget_lapsed(Instant::now());
         self.save_newcomers().await?;
@@ -247,10 +247,10 @@ impl Clones {
             *saved = (changes, Some(revision));
             return Ok(());
         }
-        // Another leader has written it, or a write that seemed to fail has.
+        // Another sweeper has written it, or a write that seemed to fail has.
         drop(saved);
         self.take_over().await?;
-        Err(Refusal::unavailable("the leader is changing: try again"))
+        Err(Refusal::unavailable("the sweeper is changing: try again"))
     }
 
     /// Begins, renews or ends a clone's lease. One that has ended stays as a row for a lease's
@@ -344,9 +344,9 @@ impl Clones {
         let registry = self.fleet.registry();
         // The newcomers come first, since one that is found to be a clone goes on to report itself.
         let (mut listed, listening) = (self.listed(), self.listening());
-        // No leader has let these in. One that has started all the same is beside the other agent.
+        // No sweeper has let these in. One that has started all the same is beside the other agent.
         listed.retain(|it| !listening.came_after(it, asked));
-        // The last leader's may have been let in since.
+        // The last sweeper's may have been let in since.
         let waiting = listening.waiting_since(asked, Instant::now());
         let waiting = waiting.filter(|it| !self.has_started(it));
         let mut newcomers: BTreeSet<_> = waiting.chain(listed).map(|it| it.agent).collect();

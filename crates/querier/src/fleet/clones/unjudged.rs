@@ -1,7 +1,7 @@
-//! Agents that have asked this querier for leave to answer, and that no leader has heard of.
+//! Agents that have asked this querier for leave to answer, and that no sweeper has heard of.
 //!
 //! Without a majority nothing can be saved. But an agent tries every querier in turn, so each
-//! remembers it by itself, and tells the next leader. The same goes for a clone's report.
+//! remembers it by itself, and tells the next sweeper. The same goes for a clone's report.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};

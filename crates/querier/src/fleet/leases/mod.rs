@@ -119,6 +119,11 @@ impl Leases {
         self.switched_off.subscribe()
     }
 
+    /// By agent ID, the run that has leave.
+    pub fn runs(&self) -> Arc<Vec<u32>> {
+        self.runs.borrow().clone()
+    }
+
     /// The hosts that are left out of that list because their stores should be open, in order of ID.
     pub fn lapsed(&self) -> Arc<Vec<AgentId>> {
         self.lapsed.borrow().clone()

@@ -94,6 +94,9 @@ pub enum Value {
 pub struct Layout {
     pub settings: Settings,
     pub relays: Vec<(String, PublicKey, SocketAddr)>,
+    /// By the relay's name.
+    #[serde(default)]
+    pub zones: BTreeMap<String, String>,
     pub without_lan: Vec<String>,
     pub moved_stores: Vec<MovedStore>,
     /// The version that staged the newest fleet key.
@@ -221,6 +224,10 @@ impl Layout {
             relays: registry
                 .serving()
                 .map(|(_, it)| (it.name.clone(), it.key, it.address))
+                .collect(),
+            zones: registry
+                .serving()
+                .filter_map(|(id, it)| Some((it.name.clone(), registry.zone_of(id)?.into())))
                 .collect(),
             without_lan: registry.without_lan.iter().map(|id| store(id).name.clone()).collect(),
             moved_stores: shunned.chunk_by(|a, b| a.0 == b.0).map(moved).collect(),

@@ -15,6 +15,7 @@ use crate::fleet::edits::{Grant, HOST_REMOVAL, Pending, Queued, RELAY_REMOVAL, p
 use crate::fleet::hardware;
 use crate::fleet::registry::Fleet;
 use crate::fleet::turned_away::Applicant;
+use crate::fleet::relay_paths::{ZONE_CHANGE, zone_change};
 use crate::refusal::Refusal;
 use crate::tables::{self, BARS, OPERATOR, PENDING};
 
@@ -221,7 +222,9 @@ impl Members<'_> {
             if !Barred::Relay(&name).refuses(self.ledger, 0)?
                 && !Barred::RelayKey(key).refuses(self.ledger, 0)?
             {
-                edits.push(queued(Edit::AddRelay { name, key, address }, "relay.readmit", subject));
+                let zone = layout.zones.get(&name).cloned();
+                let edit = Edit::AddRelay { name, key, address, zone };
+                edits.push(queued(edit, "relay.readmit", subject));
             }
         }
         Ok(edits)
@@ -241,6 +244,15 @@ impl Members<'_> {
             if let Some(&address) = addresses.get(&relay.key).filter(|&&it| it != relay.address) {
                 let subject = format!("{} to {address}", relay.name);
                 edits.push(queued(Edit::MoveRelay(id, address), "relay.move", subject));
+            }
+        }
+        for (id, relay) in self.registry.serving().filter(|it| addresses.contains_key(&it.1.key)) {
+            let zone = layout.zones.get(&relay.name).cloned();
+            if self.registry.zone_of(id) != zone.as_deref()
+                && !done.changed(ZONE_CHANGE, &relay.name)
+            {
+                let subject = zone_change(&relay.name, zone.as_deref());
+                edits.push(queued(Edit::SetZone(id, zone), ZONE_CHANGE, subject));
             }
         }
         let settings = with_later_choices(layout.settings, self.registry.settings, &done);
