@@ -194,9 +194,9 @@ mod tests {
             link
         }
 
-        /// Spends the budget.
+        /// Spends the budget, for as long as it takes to time a queue.
         fn busy(mut self) -> Self {
-            self.budget.spend(self.now, 1, TUNING.initial_budget as usize, 0);
+            self.budget.spend(self.now, 1, 5 * TUNING.initial_budget as usize, 0);
             self
         }
 
