@@ -36,6 +36,7 @@ A *period* is the sweeper's epoch together with the ledger's term. A sweeper tak
 | Leave that a restore lost | Read on taking the lead | Read in each new period. Lacking it only makes more hosts fail. |
 | Indicators' definitions | Its own copy | The sweep names them, so it cannot be corrected. If the sync brings newer ones, a question that reads any is asked again. |
 | Lists | Its own copy | The question names their versions. A sweeper that lacks one syncs first. If it still does, the answer is not `verified`. |
+| A sweep that is resumed | None was | It is held against the successor's own sync. It keeps its registry, so later hosts are outsiders. Its claim covers the indicators' revision, and whether its lists were at hand, so a successor that differs asks afresh. |
 | Late records | Its memory, and drafts in the ledger | The querier that swept keeps listening, and syncs before it believes a late no. |
 | A monitor's `ok` | Its sweeps, their late verdicts, and its doubts | The sweeper checks the monitors, by the same path as any question. Each check expects the monitor's revision. |
 
@@ -57,5 +58,4 @@ Beside the sync, a question makes a few reads of single rows. The other steps ar
 ## Limits
 
 - An answer waits 250 ms at most for its matches and strays to be committed. A slower write goes on beside the saving of the answer, as it did at the leader.
-- A resumed sweep keeps the registry and the indicators that it began with. If its first sweeper was behind on an indicator, and was lost before its own sync showed that, the answer is about the earlier definition.
 - If the call about a host that is back from away is lost, it counts as away until a sweep hears it or the next review. It is in the interval meanwhile.

@@ -206,7 +206,7 @@ function actions(answer) {
       ),
     saved && [
       button("", "Download evidence", save(evidence, `/v1/queries/${id}/evidence`)),
-      button("", "Download registry", save(registry, `/v1/fleet?answer=${id}&extract=true`)),
+      button("", "Download registry", save(registry, `/v1/fleet?answer=${id}`)),
     ],
     h("a.button.end", { href: link("watch", { where, since_s: answer.since_s }) }, "Watch"),
     mayAsk() &&

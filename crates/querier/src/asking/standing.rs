@@ -113,6 +113,11 @@ impl Prepared {
     pub fn is_caught_up(&self) -> bool {
         self.period.is_some()
     }
+
+    /// The revision of the indicators that a sweep for this prompt would ask about, if any.
+    pub fn indicators_of(&self, prompt: &Prompt) -> Option<Revision> {
+        indicators::are_read_by(prompt).then_some(self.indicators)
+    }
 }
 
 impl Known {
@@ -228,7 +233,7 @@ impl Standing {
             self.tell_doubts().await;
             let indicators = *self.ledger.watch(INDICATOR_VERSION).borrow();
             let has_new_indicators =
-                indicators > prepared.indicators && indicators::are_read_by(prompt);
+                prepared.indicators_of(prompt).is_some_and(|it| it < indicators);
             if has_new_indicators {
                 self.indicators_told.clone().wait_for(|&it| it >= indicators).await.ok();
             }

@@ -192,10 +192,8 @@ impl Sweeper {
         let times =
             Times { asked_at: time(began), collect_until: time(until), reply_by: time(reply_by) };
         let mut question = Forwarding::<_, Counted, _>::new(self.ledger.id(), times);
-        let claim = Claim(key.as_ref().map_or_else(rand::random, |key| {
-            let hash = blake3::hash(&wire::encode(&(key, prompt), Vec::new()));
-            *hash.as_bytes().first_chunk().expect("a hash is longer than a claim")
-        }));
+        let claim =
+            key.as_ref().map_or_else(|| Claim(rand::random()), |it| claim_for((it, prompt)));
         let (mut news, mut sweepers, mut attempt) =
             (FuturesUnordered::new(), self.overlay.role.watch(), 0);
         let reply = loop {
@@ -528,6 +526,8 @@ impl Sweeper {
             let prepared = self.standing.prepare(Instant::now() + CATCHES_UP_WITHIN).await;
             let (asker, asked) =
                 (|| Asker { held, name: asker.clone(), goes_first, watched }, Instant::now());
+            // No sweep is resumed that asked about other indicators, or was scoped without its lists.
+            let claim = claim_for((claim, prepared.indicators_of(&prompt), lists.is_some()));
             let question = (prompt.clone(), lists.clone().unwrap_or_default(), Some(claim));
             let sweep = async {
                 match self.overlay.claim(claim, asker()).await {
@@ -636,6 +636,11 @@ impl Sweeper {
             Call::VersionInForce => encode(self.fleet.in_force()),
         }
     }
+}
+
+fn claim_for(what: impl Serialize) -> Claim {
+    let hash = blake3::hash(&wire::encode(&what, Vec::new()));
+    Claim(*hash.as_bytes().first_chunk().expect("a hash is longer than a claim"))
 }
 
 fn sweeper_lost() -> Refusal {
