@@ -64,10 +64,17 @@ fn no_fingerprint_is_sent_to_a_collector_that_does_not_say_that_it_takes_them() 
         _ => sent.pass(out),
     });
     let collected = world.tap(|sent| (sent.frame().kind == Kind::ToCollector).then_some(()));
+    (0..60).for_each(|n| world.plug(n, 0));
+    world.wait(3);
     let answer = world.ask_by(QUESTION, "n < 20");
     assert_eq!((answer.status, answer.unheard_count), (Status::Verified, 0));
     assert_eq!(counts(&answer), json!([[true, 20], [false, 10]]));
     assert_eq!(collected.try_iter().count(), 0);
     assert_exactly(&world.ask(QUESTION), 30);
-    assert!(collected.try_iter().count() > 0);
+    assert!(collected.try_iter().count() >= 59);
+
+    world.heal();
+    let collected = world.tap(|sent| (sent.frame().kind == Kind::ToCollector).then_some(()));
+    assert_eq!(counts(&world.ask_by(QUESTION, "n < 20")), json!([[true, 20], [false, 10]]));
+    assert!(collected.try_iter().count() >= 59);
 }
