@@ -23,3 +23,5 @@ A second check kept those fixes. Both of their tests fail with the essential lin
 But 6 of 112 forwarded questions were. Where that was traced, the next leader had just over half of the time, for a sweep that needs 2.1 s. That is older than these fixes. Refusing every second try that runs out of time would also refuse true reports of outages, and was not tried. `a_new_leader_with_just_over_half_of_the_time_blames_no_host_of_a_far_fleet` in `batching.rs` shows the sweep's part in it.
 
 **Still open.** While a store is down, a question can be refused with 503 if its leader is lost with under two seconds of its time left, unless that had the answer ready and comes back in time. If one leader after another freezes during such an outage, some questions are refused with 503, or are `incomplete`. A leader that has just been frozen for about a second can refuse questions with 429, although the load is light. One that is frozen for less than 1.33 s in a sweep can still give a `suspect` answer to a question that then runs out of time. So can a new leader that is left just over half of a question's time, in a fleet whose sweeps take about two seconds or more.
+
+**Since [takeover](../takeover.md),** the successor resumes the sweep, so an outage is reported however late its sweeper is lost. `an_outage_is_reported_by_a_successor_that_resumed_the_sweep_late` in `crates/protocol/src/forwarding/tests.rs` has replaced the expected failure. A question can still be refused if the sweeper and its successor are lost together. The audit's scene of one freeze after another has not been played again.
