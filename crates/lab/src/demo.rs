@@ -75,11 +75,6 @@ pub fn run(agents: Option<usize>) -> Result<()> {
     tour.ask(&common)?;
     lab.fault(Fault::Heal)?;
 
-    heading("Those answers as a page for an auditor, which is then checked offline");
-    let report = format!("{DIR}/report.html");
-    tour.command(&["report", "--search", "signatures", "--output", &report])?;
-    tour.command(&["verify", &report])?;
-
     heading("Every relay is honest again, and the fleet is still running");
     let (tallyproof, program, dir) = (short(tallyproof), short(&program), dir.display());
     println!(

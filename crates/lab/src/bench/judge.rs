@@ -201,15 +201,16 @@ impl Judge<'_> {
         let claim = case.read_claim(&answer, record)?;
         (outcome.exactly_right, outcome.sample) =
             (claim.is_exactly_right(truth), claim.sample(truth));
-        // An unsaved answer does not say which group each host is in.
-        let groups = due.group_by.zip(evidence.as_ref()).map_or(
-            Ok(GroupTally::default()),
-            |(by, evidence)| {
-                case.judge_groups((&answer, evidence), |host| {
-                    self.history.values(host, by, in_flight)
-                })
-            },
-        );
+        let groups = due.group_by.map_or(Ok(GroupTally::default()), |by| {
+            let values_of = |host| self.history.values(host, by, in_flight);
+            if let Some(evidence) = &evidence {
+                return case.judge_groups((&answer, evidence), values_of);
+            }
+            if claim.lists_all {
+                Case::judge_unsaved_groups(&answer, claim.listed.iter().copied(), values_of)?;
+            }
+            Ok(GroupTally::default())
+        });
         outcome.groups = groups.as_ref().copied().unwrap_or_default();
         case.check_claim(&claim).and(groups.map(drop))
     }

@@ -5,8 +5,8 @@ use tallyproof_protocol::{
     MAX_DATAGRAM_BYTES, Outbox, Relay, Time,
     wire::{
         Aggregate, Announcement, Content, Down, Kind, LinkKey, MAX_COPIES, Method, Order, Readings,
-        Reply, Request, Seats, SignedSweep, Stamp, Sweep, Task, ToAgent, Up, VERSION,
-        WitnessRequest, Work, split_to_fit,
+        Reply, Request, Seats, SignedSweep, Stamp, Sweep, Task, ToAgent, Up, WitnessRequest, Work,
+        split_to_fit,
     },
 };
 use tallyproof_registry::{AgentId, Bytes};
@@ -177,7 +177,7 @@ fn garbage(me: &mut CompromisedRelay, buffer: &mut Vec<u8>) -> Option<SocketAddr
         false => (&me.children, Kind::FromParent),
     };
     buffer.clear();
-    buffer.extend([VERSION, kind as u8]);
+    buffer.extend([kind.version(), kind as u8]);
     buffer.extend(me.view.relay.0.to_be_bytes());
     buffer.extend((MAX_DATAGRAM_BYTES as u16 - 16).to_be_bytes());
     buffer.resize(MAX_DATAGRAM_BYTES, 0);

@@ -46,13 +46,38 @@ impl Case<'_> {
             let is_saved = shown.iter().zip(&counts).any(|saved| saved == (&it.shown, &count));
             ensure!(it.count == count && is_saved, "it counts {} in {}", it.count, it.label());
         }
-        let others = answer.other_groups.map(|others| others.count);
-        let total: u64 = listed.iter().map(|group| group.count).chain(others).sum();
-        ensure!(total == answer.count.unwrap_or(0), "its groups add up to {total}");
-        let is_exact = answer.groups_exact == Some(true) || answer.status != Status::Verified;
-        ensure!(is_exact, "it is verified, and its groups are not exact");
+        check_list(answer)?;
         Ok(GroupTally { counted: counts.len() as u64, unnamed: unnamed.len() as u64 })
     }
+
+    /// An unsaved answer does not say which group each host is in. If it lists all its `matches`, each
+    /// named group must still have as many of them as had its value.
+    pub fn judge_unsaved_groups(
+        answer: &Answer,
+        matches: impl Iterator<Item = AgentId>,
+        values_of: impl Fn(AgentId) -> Vec<Value>,
+    ) -> Result<()> {
+        let values = Vec::from_iter(matches.map(values_of));
+        for group in answer.groups.iter().flatten().filter(|it| !it.shown.unnamed) {
+            let is_its = |value: &Value| group.shown == value.clone().into();
+            let least = values.iter().filter(|it| it.iter().all(is_its)).count() as u64;
+            let most = values.iter().filter(|it| it.iter().any(is_its)).count() as u64;
+            let (count, label) = (group.count, group.label());
+            ensure!((least..=most).contains(&count), "it counts {count} in {label}, not {least}");
+        }
+        check_list(answer)
+    }
+}
+
+fn check_list(answer: &Answer) -> Result<()> {
+    let listed = answer.groups.as_deref().unwrap_or_default();
+    ensure!(listed.is_sorted_by(|a, b| a.count >= b.count), "its groups are out of order");
+    let others = answer.other_groups.map(|others| others.count);
+    let total: u64 = listed.iter().map(|group| group.count).chain(others).sum();
+    ensure!(total == answer.count.unwrap_or(0), "its groups add up to {total}");
+    let is_exact = answer.groups_exact == Some(true) || answer.status != Status::Verified;
+    ensure!(is_exact, "it is verified, and its groups are not exact");
+    Ok(())
 }
 
 impl std::iter::Sum for GroupTally {

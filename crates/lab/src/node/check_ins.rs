@@ -260,9 +260,10 @@ impl Worker {
         let unlinked = matches!(reason, Reason::Unlinked | Reason::Stranded);
         let routine = *reason == Reason::Routine;
         let state = format!("have={have}&unlinked={unlinked}&routine={routine}");
-        match client
-            .get(&format!("/v1/card?{state}&datagrams={}", tallyproof_protocol::wire::VERSION))
-        {
+        match client.get(&format!(
+            "/v1/card?{state}&datagrams={}",
+            tallyproof_protocol::wire::AGENT_VERSION
+        )) {
             Ok(reply) if reply.status == 401 => Err(LONGEST_PAUSE),
             reply => reply.and_then(|it| it.success()?.json()).map_err(|_| RETRY_AFTER),
         }

@@ -308,17 +308,17 @@ fn only_its_successor_sweeps_for_the_open_questions_of_a_killed_sweeper() {
 }
 
 #[test]
-fn so_it_is_for_one_that_is_told_to_stop() {
+fn only_its_successor_sweeps_for_the_open_questions_of_a_sweeper_that_is_told_to_stop() {
     lose_the_sweeper_in_mid_sweep(|rig, sweeper, _| rig.fault(&["stop", sweeper]));
 }
 
 #[test]
-fn so_it_is_for_a_frozen_one() {
+fn only_its_successor_sweeps_for_the_open_questions_of_a_frozen_sweeper() {
     lose_the_sweeper_in_mid_sweep(|rig, sweeper, _| rig.fault(&["pause", sweeper]));
 }
 
 #[test]
-fn so_it_is_for_one_that_is_cut_from_its_peers() {
+fn only_its_successor_sweeps_for_the_open_questions_of_a_sweeper_that_is_cut_from_its_peers() {
     lose_the_sweeper_in_mid_sweep(cut);
 }
 

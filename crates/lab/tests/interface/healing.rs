@@ -73,7 +73,7 @@ fn no_path_is_added_round_relays_that_one_querier_still_reaches() {
     let own = Vec::from_iter(list(&manifest["stores"][0]["relays"]).iter().map(text));
     let cut_off = |querier| rig.fault(&["cut", querier, own[0], own[1]]);
     let sweeper = get(&rig, "/v1/status");
-    let sweeper = sweeper.get("sweeper").unwrap_or(&sweeper["leader"]).to_string();
+    let sweeper = sweeper["sweeper"].to_string();
     let spared = if sweeper.contains('1') { "q2" } else { "q1" };
     ["q1", "q2", "q3", "q4", "q5"].into_iter().filter(|&it| it != spared).for_each(cut_off);
     thread::sleep(Duration::from_secs(20));

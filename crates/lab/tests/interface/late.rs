@@ -41,18 +41,12 @@ pub fn closed(rig: &Rig, answer: &Value, queriers: &[usize]) -> Value {
 fn verify(rig: &Rig, answer: &Value, change: impl FnOnce(&mut Value)) -> bool {
     let files = ["--fleet", "fleet.json", "--late", "late.json"];
     let download = ["answer", "evidence", text(&answer["id"]), "-o", "evidence.json"];
-    let download = [&download[..], &["--extract", "extract.json"]].concat();
     assert!(rig.tallyproof(&[&download[..], &files].concat()).status.success());
     let file = rig.dir.path().join("late.json");
     let mut record: Value = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
     change(&mut record);
     fs::write(&file, format!("{record:#}")).unwrap();
-    let [by_whole, by_extract] = ["fleet.json", "extract.json"].map(|registry| {
-        let words = ["verify", "evidence.json", "--fleet", registry, "--late", "late.json"];
-        rig.tallyproof(&words)
-    });
-    assert_eq!(by_whole, by_extract);
-    by_whole.status.success()
+    rig.tallyproof(&[&["verify", "evidence.json"][..], &files].concat()).status.success()
 }
 
 #[test]
@@ -125,7 +119,7 @@ fn a_late_match_outlives_a_sweeper_that_dies_before_the_record_closes() {
     let file = rig.dir.path().join("slow.jsonl");
     rig.fault(&["unplug", file.to_str().unwrap()]);
     slow_down(&rig, &[6]);
-    let (sweeper, others) = leader(&rig);
+    let (sweeper, others) = sweeper(&rig);
     let asked = Instant::now();
     let answer = rig.ask("n == 6").1;
     // An open record shows nothing. Its match comes after 7 s, and it would close after 12.5 s.

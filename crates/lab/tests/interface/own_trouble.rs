@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 
-use crate::forwarding::leader;
+use crate::forwarding::sweeper;
 use crate::rig::Rig;
 
 #[track_caller]
@@ -28,7 +28,7 @@ fn a_short_timeout_saves_no_suspect_answer() {
 #[test]
 fn a_querier_that_is_briefly_cut_off_saves_no_suspect_answer() {
     let rig = Rig::with_inventory(&["--loss", "0"]);
-    let (follower, client) = (leader(&rig).1[0], rig.client());
+    let (follower, client) = (sweeper(&rig).1[0], rig.client());
     rig.fault(&["isolate", &format!("q{}", follower + 1)]);
     let asking = thread::spawn(move || client.ask_at(follower, "n < 7", None).unwrap());
     thread::sleep(Duration::from_millis(2900));
