@@ -51,6 +51,7 @@ pub const FRAME: Target = Target {
             Kind::ToCollector => _ = decoded::<ToCollector>(frame),
             Kind::Call => _ = decoded::<Call>(frame),
             Kind::ToSource => _ = decoded::<Missing>(frame),
+            Kind::HuntRequest | Kind::HuntReply => _ = frame.peek::<([u8; 12], Vec<u8>)>(),
             Kind::FromAgent => {
                 if let Some(FromAgent::Collected { receipts, .. }) = decoded(frame) {
                     let mut merged = Aggregate::default();

@@ -10,6 +10,7 @@ mod enrol;
 mod findings;
 mod first_boot;
 mod guard;
+mod hunts;
 mod identity;
 mod key_fetch;
 mod lan;

@@ -21,6 +21,7 @@ use crate::config::AgentConfig;
 use crate::content::ContentKeeper;
 use crate::findings::FindingsReporter;
 use crate::guard::{Gate, Guarded};
+use crate::hunts::{HuntAnswerer, Hunted};
 use crate::lan::LanLink;
 use crate::lineage::Lineage;
 use crate::machine::{Cards, Machine};
@@ -127,6 +128,7 @@ fn answer_as(
         tallyproof_facts::watch(&facts, Some(content.scans())).context("cannot gather facts")?;
     let mut findings = FindingsReporter::new(waker.clone());
     let mut why = WhyReporter::new(waker.clone());
+    let mut hunts = HuntAnswerer::new(key.clone(), waker.clone());
     let record = tallyproof_facts::record(&facts);
     let as_host = |all| Host::from_facts(&host, &store, &region, all).with_record(record.clone());
     let new_facts = || watcher.changed().map(as_host).map(Arc::new);
@@ -184,13 +186,16 @@ fn answer_as(
         updater.save_if_retired(agent.retire_keys(now));
         driver.link().update(&mut agent, updater.credentials(), now);
         let download_at = content.due(now, &agent);
-        let mut node =
-            Guarded { agent: &mut agent, refresh, gate: &mut gate, backlog: &mut backlog };
-        let due = [Some(updater.due()), download_at, findings.due(), why.due()]
+        let node = Guarded { agent: &mut agent, refresh, gate: &mut gate, backlog: &mut backlog };
+        let due = [Some(updater.due()), download_at, findings.due(), why.due(), hunts.due(now)]
             .into_iter()
             .flatten()
             .min();
-        driver.run_once_until(&mut node, due).context("the agent's socket failed")?;
+        driver
+            .run_once_until(&mut Hunted(node, &mut hunts), due)
+            .context("the agent's socket failed")?;
+        refresh(&mut agent);
+        driver.act(|now, out| hunts.update(now, (&agent, &watcher), updater.caller(), out));
         content.update(driver.now(), &mut agent, updater.caller());
         findings.update(&agent, &watcher, updater.caller());
         why.update(&agent, &watcher, updater.caller());

@@ -47,6 +47,7 @@ pub fn changing(method: &str, path: &str) -> Option<Changing> {
         }
         ("PUT" | "DELETE", ["lists", name] | ["lists", name, "family"]) => (*name, Replayed),
         ("PUT", ["monitors", name] | ["stores", name, _] | ["queriers", name, _])
+        | ("PUT" | "DELETE", ["hunts", name])
         | ("DELETE", ["tokens", name])
         | ("POST", ["monitors", name, "excuse"]) => (*name, Resumed),
         ("PUT" | "DELETE", ["indicators" | "questions" | "holidays" | "sensitive-facts", name])

@@ -6,6 +6,8 @@ pub enum Stream {
     Answers,
     /// Every monitor's events
     Events,
+    /// Every hunt's matches
+    Hunts,
     /// The audit log. Needs the admin role
     Audit,
 }
@@ -15,6 +17,7 @@ impl Stream {
         match self {
             Self::Answers => "answers",
             Self::Events => "events",
+            Self::Hunts => "hunts",
             Self::Audit => "audit",
         }
     }

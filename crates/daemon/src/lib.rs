@@ -6,6 +6,7 @@ pub mod cli;
 mod closed_pipe;
 pub mod content;
 pub mod enrol;
+pub mod hunts;
 mod log_queue;
 pub mod logging;
 mod platform;

@@ -106,6 +106,16 @@ impl Watcher {
         KNOWN.iter().filter_map(|(name, _)| Some((*name, problem(name)?))).collect()
     }
 
+    /// Whether a reading of this fact is still to come, as after a start or a suspend, or anything has
+    /// been read since [`Self::changed`]. A source that has failed has been read.
+    pub fn is_awaiting(&self, fact: &str) -> bool {
+        let latest = self.shared.latest();
+        let is_owned = latest.parts.iter().any(|it| it.owns.contains(&fact));
+        let gives = |it: &Part| if is_owned { it.owns.contains(&fact) } else { it.owns.is_empty() };
+        let mut sources = latest.parts.iter().zip(&latest.stale_at);
+        latest.has_changed || sources.any(|(part, stale_at)| stale_at.is_none() && gives(part))
+    }
+
     /// Runs every scan again, for indicators and with the host's own rules, and lists the matches.
     /// The present verdicts stand until those scans end.
     pub fn scan_again(&self) {
@@ -307,6 +317,7 @@ mod tests {
         await_facts(&watcher, json!({"flaky": 1}));
         feed.send(Err(anyhow::anyhow!("gone"))).unwrap();
         await_facts(&watcher, json!({}));
+        assert!(!watcher.is_awaiting("flaky"));
     }
 
     #[test]
@@ -318,8 +329,10 @@ mod tests {
         assert_eq!(changed(&watcher), None);
         set_now(2 * 3600);
         assert_eq!(changed(&watcher), Some(json!({})));
+        assert!(watcher.is_awaiting("slow"));
         feed.send(Ok(2)).unwrap();
         await_facts(&watcher, json!({"slow": 2}));
+        assert!(!watcher.is_awaiting("slow"));
     }
 
     #[test]

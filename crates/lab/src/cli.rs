@@ -6,8 +6,8 @@ use anyhow::Result;
 use clap::{Parser, Subcommand};
 
 use crate::{
-    Fault, Lab, Options, Seed, archive, attack, bench, check, churn, demo, inventory, larkspur,
-    node, scoreboard, simulator, supervisor,
+    Fault, Lab, Options, Seed, archive, attack, bench, check, churn, demo, hunt, inventory,
+    larkspur, node, scoreboard, simulator, supervisor,
 };
 
 /// Runs a whole Tallyproof fleet on lossy links, breaks it, and measures it.
@@ -58,6 +58,8 @@ enum Command {
     Churn(churn::Settings),
     /// Enrol thousands of hosts with one token and no store named, while questions continue
     Enrol(churn::mass_enrolment::Settings),
+    /// Measure a stack, and hunts that wait for hosts while queriers fail, and check every value
+    Hunt(hunt::Settings),
     /// Run a fleet against every kind of hostile relay, and check the answers against their targets
     Attack(attack::Settings),
     /// Run fleets on virtual time: many small ones under seeded faults, or one of any size
@@ -105,6 +107,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Archive(settings) => archive::run(&settings)?,
         Command::Churn(settings) => return churn::run(&settings),
         Command::Enrol(settings) => return churn::mass_enrolment::run(&settings),
+        Command::Hunt(settings) => hunt::run(&settings)?,
         Command::Attack(settings) => return attack::run(&settings),
         Command::Simulate(settings) => return simulator::run(&settings),
         Command::Score(settings) => return scoreboard::run(&settings),

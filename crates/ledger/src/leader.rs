@@ -36,6 +36,8 @@ pub enum Task {
     Read(Lookup),
     /// Asks for a log index at or past everything committed so far.
     Barrier,
+    /// Waits until the log is on [`COPIES`] disks up to this index.
+    Copies(u64),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -96,6 +98,13 @@ impl Node {
         let wait = self.raft()?.wait(Some(deadline.saturating_duration_since(Instant::now())));
         let applied = wait.applied_index_at_least(Some(index), "sync").await;
         applied.map(drop).map_err(|_| Unavailable::new("this querier is catching up"))
+    }
+
+    pub async fn await_saved(&self, index: u64, deadline: Instant) -> Result<(), Unavailable> {
+        if !self.commit_is_saved() {
+            self.delegate(Task::Copies(index), deadline).await?;
+        }
+        Ok(())
     }
 
     pub async fn lead_for_peer(&self, task: Task, pass_on: bool) -> Result<Done, Unavailable> {
@@ -220,6 +229,9 @@ impl Node {
                 Ok(Done::Read(found))
             }
             Task::Barrier => Ok(Done::Barrier(self.barrier(&raft).await?)),
+            Task::Copies(index) => {
+                self.await_copies(&raft, index).await.map(|()| Done::Barrier(index))
+            }
         }
     }
 

@@ -390,6 +390,15 @@ impl Ledger {
         Ok(changed)
     }
 
+    /// Waits until a committed change is on three disks. With three queriers, a commit is only two.
+    pub async fn await_saved(
+        &self,
+        revision: Revision,
+        deadline: Instant,
+    ) -> Result<(), Unavailable> {
+        self.node.await_saved(revision, deadline).await
+    }
+
     /// Waits until this querier has all that was committed before the call, so that the local reads
     /// that follow are linearizable.
     pub async fn sync(&self, deadline: Instant) -> Result<(), Unavailable> {

@@ -74,6 +74,13 @@ impl Change {
         Change::default()
     }
 
+    /// Both changes as one.
+    pub fn and(mut self, other: Change) -> Change {
+        self.expected.extend(other.expected);
+        self.writes.extend(other.writes);
+        self
+    }
+
     /// The row must be at this revision. `None` means that it must be absent.
     pub fn expect(mut self, table: Table, key: &str, revision: Option<Revision>) -> Change {
         self.expected.push((table.0.into(), key.into(), revision));

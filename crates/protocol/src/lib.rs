@@ -14,6 +14,7 @@ mod querier;
 mod rate_limiter;
 mod relay;
 mod replay_window;
+pub mod timing;
 mod tuning;
 pub mod wire;
 

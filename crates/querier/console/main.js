@@ -10,6 +10,7 @@ import { askPage } from "./pages/ask.js";
 import { fleetPage } from "./pages/fleet.js";
 import { historyPage } from "./pages/history.js";
 import { hostPage } from "./pages/host.js";
+import { huntsPage } from "./pages/hunts.js";
 import { indicatorsPage } from "./pages/indicators.js";
 import { listsPage } from "./pages/lists.js";
 import { monitorsPage } from "./pages/monitors.js";
@@ -23,6 +24,7 @@ import { forgetWatch, resumeWatch, watcher } from "./watcher.js";
 const PAGES = new Map([
   ["ask", { title: "Ask", render: askPage }],
   ["watch", { title: "Watch", render: watchPage }],
+  ["hunts", { title: "Hunts", render: huntsPage }],
   ["monitors", { title: "Monitors", render: monitorsPage }],
   ["history", { title: "History", render: historyPage }],
   ["lists", { title: "Lists", render: listsPage }],

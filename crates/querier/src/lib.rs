@@ -21,6 +21,7 @@ mod deadlines;
 mod fleet;
 mod freshness;
 mod http;
+mod hunts;
 mod indicators;
 mod known_paths;
 mod later_changes;

@@ -2,12 +2,14 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rayon::ThreadPoolBuilder;
 use tallyproof_net::{Driver, Link, QuerierLink, Waker};
+use tallyproof_protocol::wire::{Frame, Kind};
 use tallyproof_protocol::{
     Collected, Cores, Event, Health, LastHeard, Late, Node, Outbox, Progress, Prompt, Querier,
     Scope, Ticket, Time, Topology,
@@ -69,12 +71,15 @@ pub struct Findings {
 /// What a query collected, and where its late verdicts will come.
 type Outcome = (Box<Collected>, oneshot::Receiver<Box<Late>>);
 type Reply = oneshot::Sender<Result<Outcome, Refusal>>;
+/// Takes datagrams, each with when it came.
+type HuntTap = std::sync::mpsc::SyncSender<(Instant, Vec<u8>)>;
 type Action = Box<dyn FnOnce(&mut Querier, Time, &mut Outbox) + Send>;
 
 enum Command {
     Ask { question: Box<(Prompt, Scope)>, asker: Asker, until: Instant, reply: Reply },
     Progress(WatchId, oneshot::Sender<Option<Progress>>),
     Run(Action),
+    TapHunts(HuntTap),
 }
 
 impl Overlay {
@@ -98,7 +103,7 @@ impl Overlay {
                 Err(error) => tracing::warn!(%error, "sweeping on one thread"),
             }
             let (waiting, listening) = Default::default();
-            let thread = Thread { driver, querier, waiting, listening, proven, heard };
+            let thread = Thread { driver, querier, waiting, listening, proven, heard, hunts: None };
             thread.run(inbox).unwrap_or_else(|error| tracing::error!(%error, "cannot receive"));
         })?;
         let (scopes, (health, last_heard)) = (Scopes::new(threads.get()), Default::default());
@@ -123,16 +128,26 @@ impl Overlay {
         until: Instant,
     ) -> Result<Outcome, Refusal> {
         let halfway = Instant::now() + until.saturating_duration_since(Instant::now()) / 2;
-        let scope = self.scopes.work_out(
-            self.read(Querier::topology).await?,
-            (prompt.expression.clone(), lists),
-            &asker.name,
-        );
+        let scope = self.scope((prompt.expression.clone(), lists), &asker.name);
         let scope =
             timeout_at(halfway.into(), scope).await.map_err(|_| Refusal::overloaded())??;
         let (reply, collected) = oneshot::channel();
         self.send(Command::Ask { question: Box::new((prompt, scope)), asker, until, reply }).await;
         collected.await.map_err(|_| stopped())?
+    }
+
+    /// The hosts that a question's labels do not rule out. The work counts as this asker's.
+    pub async fn scope(
+        &self,
+        question: (String, KnownLists),
+        asker: &str,
+    ) -> Result<Scope, Refusal> {
+        self.scopes.work_out(self.read(Querier::topology).await?, question, asker).await
+    }
+
+    /// From now on, hosts' replies to hunts go there unread, as far as it has room.
+    pub async fn tap_hunts(&self, tap: HuntTap) {
+        self.send(Command::TapHunts(tap)).await;
     }
 
     /// `None` unless this querier is sweeping for that question, or is about to.
@@ -265,6 +280,29 @@ struct Thread<L> {
     listening: HashMap<QueryId, oneshot::Sender<Box<Late>>>,
     proven: mpsc::Sender<Proof>,
     heard: mpsc::Sender<(Vec<AgentId>, Instant)>,
+    hunts: Option<HuntTap>,
+}
+
+/// The querier, with the replies to hunts taken out of what it receives.
+struct Tapped<'a>(&'a mut Querier, &'a Option<HuntTap>);
+
+impl Node for Tapped<'_> {
+    fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8], out: &mut Outbox) {
+        match self.1 {
+            Some(tap) if Frame::parse(datagram).is_some_and(|it| it.kind == Kind::HuntReply) => {
+                tap.try_send((Instant::now(), datagram.into())).ok();
+            }
+            _ => self.0.receive(now, from, datagram, out),
+        }
+    }
+
+    fn wake(&mut self, now: Time, out: &mut Outbox) {
+        self.0.wake(now, out);
+    }
+
+    fn wake_at(&self) -> Option<Time> {
+        self.0.wake_at()
+    }
 }
 
 impl<L: Link> Thread<L> {
@@ -292,7 +330,7 @@ impl<L: Link> Thread<L> {
     fn run_protocol(&mut self, until: Option<Instant>) -> io::Result<Instant> {
         let began = Instant::now();
         let is_behind = self.querier.wake_at().is_some_and(|due| due <= self.driver.now());
-        self.driver.run_once_until(&mut self.querier, until)?;
+        self.driver.run_once_until(&mut Tapped(&mut self.querier, &self.hunts), until)?;
         let worked = if is_behind { began.elapsed() } else { Duration::ZERO };
         Ok(Instant::now() + worked.max(COMMANDS_TURN))
     }
@@ -326,6 +364,7 @@ impl<L: Link> Thread<L> {
                 let progress = watched.filter_map(|(&ticket, _)| self.querier.progress(ticket));
                 reply.send(progress.max_by_key(|it| it.heard)).ok();
             }
+            Command::TapHunts(tap) => self.hunts = Some(tap),
             Command::Run(action) => self.driver.act(|now, out| action(&mut self.querier, now, out)),
         }
     }
@@ -359,7 +398,6 @@ impl<L: Link> Thread<L> {
 
 #[cfg(test)]
 mod tests {
-    use std::net::SocketAddr;
     use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
     use futures_util::future::join_all;

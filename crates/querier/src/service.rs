@@ -54,6 +54,7 @@ use crate::http::connections::Connections;
 use crate::http::routes;
 use crate::http::server::Server;
 use crate::http::state::AppState;
+use crate::hunts::{lead::Lead, shelf::Shelf};
 use crate::metrics::Metrics;
 use crate::monitors::schedule::Schedule;
 use crate::monitors::webhook::Webhooks;
@@ -177,6 +178,17 @@ async fn serve<L: Link>(
     let content = Content::start(core.ledger(), core.fleet(), core.overlay());
     let keepsakes = Keepsakes::start(core.ledger(), core.fleet(), presence.expired.clone());
     tokio::spawn(milestones::follow(core.ledger(), keepsakes.clone()));
+    let hunts = Shelf::start(core.ledger(), core.fleet(), leases.clone());
+    let hunting = Lead {
+        shelf: hunts.clone(),
+        overlay: core.overlay(),
+        presence: presence.clone(),
+        sweeper: sweeper.clone(),
+        pipeline: pipeline.clone(),
+        webhooks: webhooks.clone(),
+        querier: id,
+    };
+    tokio::spawn(hunting.run());
 
     let (Core { config, ledger, fleet, overlay, metrics }, connections) =
         (core, Connections::default());
@@ -211,6 +223,7 @@ async fn serve<L: Link>(
         sweeper,
         pipeline,
         content,
+        hunts,
         webhooks,
     });
     let stop = async {

@@ -31,6 +31,13 @@ impl fmt::Display for Cause {
     }
 }
 
+impl crate::Question {
+    /// What an analyst needs to know of an error that this expression gave on this host.
+    pub fn cause_of(&self, error: EvalError, host: &Host) -> Cause {
+        of(error, &self.plan, host)
+    }
+}
+
 pub fn of(error: EvalError, plan: &Node, host: &Host) -> Cause {
     let mut search = Search { host, loops: Vec::new() };
     let (what, detail) = match &error {

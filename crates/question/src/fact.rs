@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde_json::Value as Json;
 
-use crate::{packed, shapes};
+use crate::{Host, json, packed, shapes, value};
 
 /// The fact that names the incomplete lists, as `ports` or `osquery.users`, each with its reason.
 pub const FACT_GAPS: &str = "fact_gaps";
@@ -59,5 +59,12 @@ impl<'a> FromIterator<&'a Fact> for Fact {
 impl fmt::Debug for Fact {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}", self.to_json())
+    }
+}
+
+impl Host {
+    /// The first `limit` bytes of a JSON object of all the labels and facts.
+    pub fn facts_as_json(&self, limit: usize) -> String {
+        json::start_of(value::Value::Map(value::Map::Packed(self.facts())), limit)
     }
 }

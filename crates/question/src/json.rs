@@ -1,17 +1,32 @@
 //! The start of a value's JSON, at a cost that does not depend on the value's size.
 
+use std::io;
+
 use serde::ser::{Serialize, SerializeMap, Serializer};
 
 use crate::value::Value;
 
 /// At most `limit` bytes, ending between two characters.
 pub fn start_of(value: Value<'_>, limit: usize) -> String {
-    let mut bytes = vec![0; limit];
-    let mut room = &mut bytes[..];
+    let mut start = Start { bytes: Vec::new(), limit };
     // Writing fails once `limit` is reached, which is the intended truncation.
-    serde_json::to_writer(&mut room, &Json { value, limit }).ok();
-    let written = limit - room.len();
-    whole_characters(&bytes[..written]).into()
+    serde_json::to_writer(&mut start, &Json { value, limit }).ok();
+    whole_characters(&start.bytes).into()
+}
+
+struct Start {
+    bytes: Vec<u8>,
+    limit: usize,
+}
+
+impl io::Write for Start {
+    fn write(&mut self, more: &[u8]) -> io::Result<usize> {
+        self.bytes.write(&more[..more.len().min(self.limit - self.bytes.len())])
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 struct Json<'a> {

@@ -17,6 +17,7 @@ mod report;
 mod seal;
 mod sketch;
 mod tally;
+pub mod values;
 mod waited_for;
 mod witness;
 

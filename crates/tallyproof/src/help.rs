@@ -8,7 +8,18 @@ use clap::Command;
 pub const GROUPS: [(&str, &[&str]); 5] = [
     (
         "For analysts",
-        &["ask", "watch", "answer", "verify", "monitor", "list", "indicator", "follow"],
+        &[
+            "ask",
+            "watch",
+            "hunt",
+            "stack",
+            "answer",
+            "verify",
+            "monitor",
+            "list",
+            "indicator",
+            "follow",
+        ],
     ),
     (
         "For operators",

@@ -9,7 +9,7 @@ use serde_json::json;
 use tallyproof_api::client::Reply;
 use tallyproof_daemon::cli::Connection;
 
-use crate::analyst::{Files, HostWhy, ShowHost};
+use crate::analyst::{Files, HostFacts, HostWhy, ShowHost};
 use crate::arguments::{escaped, seconds};
 use crate::clones::Clones;
 use crate::host_list::HostList;
@@ -38,6 +38,7 @@ enum HostAction {
     Files(Files),
     /// Have a host scan again, and list the files that match
     Scan(Files),
+    Facts(HostFacts),
     Why(HostWhy),
     /// List the machines that run with another host's key, such as copies of one disk image
     Clones(Clones),
@@ -139,6 +140,7 @@ impl Host {
             HostAction::Show(show) => show.run(&client)?,
             HostAction::Files(files) => files.run(&client, "/findings")?,
             HostAction::Scan(scan) => scan.run(&client, "/scans")?,
+            HostAction::Facts(facts) => facts.run(&client)?,
             HostAction::Why(why) => why.run(&client)?,
             HostAction::Revoke { hosts } => {
                 // Submit all before waiting for any, so that they share one registry version.

@@ -10,6 +10,7 @@ mod check;
 mod faults;
 mod following;
 mod forwarding;
+mod hunts;
 mod late;
 mod ledger;
 mod lifecycle;

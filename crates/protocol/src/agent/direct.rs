@@ -10,11 +10,11 @@ use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
 use tallyproof_registry::StoreConfig;
 
-use super::uplink::HELLO_SPREAD;
+use super::{Agent, uplink::HELLO_SPREAD};
 use crate::{
     Time,
     rate_limiter::SweepChecks,
-    wire::{Knock, Mac, QueriersHash, knock_every},
+    wire::{Definitions, Errand, Frame, Knock, LinkKey, Mac, QueriersHash, knock_every},
 };
 
 /// One knock in this many wants a reply, which measures the path and shows that it still works.
@@ -185,6 +185,38 @@ impl DirectPaths {
         let at = now + self.spread().mul_f64(self.rng.random());
         let is_busy = |it: &Path| it.opening.is_some_and(|it| it.retry_at <= now + HELLO_SPREAD);
         self.paths.iter_mut().filter(|it| !is_busy(it)).for_each(|it| it.opening = Opening::at(at));
+    }
+}
+
+/// For what a querier asks outside any sweep, as it does for a hunt.
+impl Agent {
+    /// The key under which a querier has sent this datagram by a direct path, if one has.
+    pub fn direct_key(&self, from: SocketAddr, frame: Frame<'_>) -> Option<LinkKey> {
+        self.direct.leads_to(from).then_some(())?;
+        self.keyring.iter().map(|held| held.direct).find(|key| key.verifies(frame))
+    }
+
+    /// Whether the querier at this position in the registry has replied to the latest knocks.
+    pub fn has_direct_path(&self, querier: usize) -> bool {
+        self.direct.paths.get(querier).is_some_and(|it| it.round_trip_ms.is_some())
+    }
+
+    /// The errands of the open sweeps, whatever this host's verdicts, each with when it came.
+    pub fn all_errands(&self) -> impl DoubleEndedIterator<Item = (Time, &Errand)> {
+        self.open.iter().flat_map(|open| {
+            let errands = open.opened.texts.iter().filter_map(|it| it.prompt.errand.as_ref());
+            errands.map(|it| (open.opened_at, it))
+        })
+    }
+
+    /// When the latest sweep came.
+    pub fn swept_at(&self) -> Option<Time> {
+        self.open.last().map(|it| it.opened_at)
+    }
+
+    /// Those that the facts about indicators come from. `None` on a host whose facts are made up.
+    pub fn definitions(&self) -> Option<&Definitions> {
+        self.definitions.as_deref()
     }
 }
 

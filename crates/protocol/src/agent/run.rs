@@ -119,7 +119,7 @@ impl Agent {
     }
 
     /// While another machine may be the host, this one's "no" proves nothing.
-    pub(super) fn may_be_a_clone(&self) -> bool {
+    pub fn may_be_a_clone(&self) -> bool {
         self.run.leave == Leave::Lacking || self.may_have_a_twin()
     }
 

@@ -333,7 +333,7 @@ impl Topology {
     }
 
     /// The key of a member's direct paths. It is cheaper to derive than to keep.
-    pub(super) fn direct_key(&self, agent: AgentId) -> Option<LinkKey> {
+    pub fn direct_key(&self, agent: AgentId) -> Option<LinkKey> {
         self.place(agent)?;
         Some(LinkKey::direct(&self.registry.agent_secret(&self.key, agent)))
     }
@@ -397,6 +397,11 @@ impl Querier {
     /// Each host's contact, by agent ID. Save them for [`Self::restore_paths`].
     pub fn known_paths(&self) -> Vec<Option<Contact>> {
         self.paths.hosts.iter().map(|it| it.map(|it| it.contact)).collect()
+    }
+
+    /// Where the host last knocked from.
+    pub fn direct_address(&self, agent: AgentId) -> Option<SocketAddr> {
+        self.paths.of(agent).map(|it| it.contact.address)
     }
 
     /// It rises whenever [`Self::known_paths`] may have changed.

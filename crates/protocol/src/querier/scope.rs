@@ -130,6 +130,10 @@ impl Scope {
         Scoping::new(topology, expression, Vec::new()).finish()
     }
 
+    pub fn agents(&self) -> impl Iterator<Item = AgentId> {
+        self.seats.iter().enumerate().flat_map(|(part, &seats)| self.topology.agents(part, seats))
+    }
+
     pub(super) fn contains(&self, agent: AgentId) -> bool {
         self.topology.place(agent).is_some_and(|it| self.seats[it.part as usize].contains(it.seat))
     }

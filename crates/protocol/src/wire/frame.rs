@@ -3,6 +3,7 @@
 //! The MAC does not cover the sweep, which has its own signature and whose ID is in the message. So
 //! a relay need not hash the sweep again for every agent.
 
+use chacha20::{ChaCha20, KeyIvInit, cipher::StreamCipher};
 use constant_time_eq::constant_time_eq;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tallyproof_registry::{AgentId, Bytes, PublicKey, Secret, SecretKey, StoreId};
@@ -44,6 +45,10 @@ pub enum Kind {
     Call,
     /// [`Missing`](super::Missing), from a host on a segment to the source with this ID.
     ToSource,
+    /// A hunt's request, encrypted, from a querier to the agent with this ID.
+    HuntRequest,
+    /// A piece of the reply to that, encrypted, from the agent with this ID.
+    HuntReply,
 }
 
 impl Kind {
@@ -96,13 +101,15 @@ impl<'a> Frame<'a> {
 /// The agent that a datagram is for, where several share a socket.
 pub fn addressee(datagram: &[u8]) -> Option<AgentId> {
     let frame = Frame::parse(datagram)?;
-    matches!(frame.kind, Kind::ToAgent | Kind::ToCollector | Kind::ToSource)
+    matches!(frame.kind, Kind::ToAgent | Kind::ToCollector | Kind::ToSource | Kind::HuntRequest)
         .then_some(AgentId(frame.id))
 }
 
 /// Whether a datagram is between an agent and a relay or querier.
 pub fn is_on_uplink(datagram: &[u8]) -> bool {
-    Frame::parse(datagram).is_some_and(|it| matches!(it.kind, Kind::ToAgent | Kind::FromAgent))
+    Frame::parse(datagram).is_some_and(|it| {
+        matches!(it.kind, Kind::ToAgent | Kind::FromAgent | Kind::HuntRequest | Kind::HuntReply)
+    })
 }
 
 /// Splits `items` into runs that each fit one datagram, beside a sweep of this many bytes.
@@ -177,6 +184,28 @@ impl LinkKey {
         self.verifies(frame).then(|| frame.peek())?
     }
 
+    /// Like [`Self::write`], but the message is encrypted. Its nonce is a keyed hash of it, so two
+    /// machines with the same key share a keystream only for the same message.
+    pub fn write_secret(&self, to: &mut Vec<u8>, kind: Kind, id: u32, message: &impl Serialize) {
+        let mut text = postcard::to_stdvec(message).expect("messages always encode");
+        let hash = blake3::Hasher::new_keyed(&self.0.0).update(b"n").update(&text).finalize();
+        let nonce = Bytes::truncated(hash.as_bytes()).0;
+        self.apply_keystream(nonce, &mut text);
+        self.write(to, kind, id, &(nonce, text), &[]);
+    }
+
+    /// The reverse of [`Self::write_secret`].
+    pub fn open_secret<T: DeserializeOwned>(&self, frame: Frame<'_>) -> Option<T> {
+        let (nonce, mut text): (_, Vec<u8>) = self.open(frame)?;
+        self.apply_keystream(nonce, &mut text);
+        postcard::from_bytes(&text).ok()
+    }
+
+    fn apply_keystream(&self, nonce: [u8; 12], text: &mut [u8]) {
+        let key: [u8; 32] = blake3::keyed_hash(&self.0.0, b"encryption").into();
+        ChaCha20::new(&key.into(), &nonce.into()).apply_keystream(text);
+    }
+
     /// A value that only the holders of this key can work out from `input`.
     pub(crate) fn cookie(&self, input: &impl Serialize) -> Mac {
         self.mac(&postcard::to_stdvec(&(b'c', input)).expect("messages always encode"))
@@ -210,6 +239,15 @@ mod tests {
             changed[at] ^= 1;
             assert_eq!(open(&changed), None, "byte {at}");
         }
+    }
+
+    #[test]
+    fn a_secret_message_is_not_in_its_datagram_and_opens_only_with_its_key() {
+        let mut bytes = Vec::new();
+        KEY.write_secret(&mut bytes, Kind::HuntReply, 7, &"a skimmer");
+        assert!(!bytes.windows(7).any(|it| it == b"skimmer"));
+        let open = |key: LinkKey| key.open_secret::<String>(Frame::parse(&bytes)?);
+        assert_eq!([KEY, LinkKey(Bytes([2; 32]))].map(open), [Some("a skimmer".into()), None]);
     }
 
     #[test]

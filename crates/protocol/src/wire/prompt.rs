@@ -26,6 +26,8 @@ pub enum Errand {
     Trial,
     /// The hosts that match fetch the question with this digest, and report why it fails on them.
     Why([u8; 16]),
+    /// Some hosts are to call a querier about the open hunts. `tallyproof-hunts` reads which.
+    Hunts(Vec<u8>),
 }
 
 impl Prompt {

@@ -9,6 +9,7 @@ import { likelyMistakes, refusalView, statusBadge, warningsView } from "../parts
 import { findingsView } from "../parts/findings.js";
 import { pairs, TONES } from "../parts/fleet-detail.js";
 import { label } from "../parts/groups.js";
+import { factsButton } from "../parts/hunt-form.js";
 import { periodBadge, periodField } from "../parts/period.js";
 import sentences from "../sentences.js";
 
@@ -75,6 +76,7 @@ function summaryView(host, relays) {
       h("h1", host.host),
       h(`span.badge${STATE_TONES[host.state] ?? ""}`, host.state.replace("_", " ")),
       h("span.quiet", sentences.host_states[host.state]),
+      mayAsk() && host.state === "on" && factsButton(host.host),
     ),
     h(
       "div.halves",

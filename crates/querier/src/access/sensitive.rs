@@ -11,6 +11,7 @@ use std::collections::BTreeSet;
 
 use serde::Deserialize;
 use serde_json::{Map, Value};
+use tallyproof_api::sensitive::first_read;
 use tallyproof_api::token::Token;
 use tallyproof_ledger::{Ledger, Scan};
 use tallyproof_question::{Host, Question};
@@ -123,13 +124,7 @@ impl Hidden {
     }
 
     pub fn check(&self, group_by: &str) -> Result<(), Refusal> {
-        // An expression that this release cannot compile might read anything.
-        let question = Question::compile(group_by).ok();
-        match self
-            .0
-            .iter()
-            .find(|path| question.as_ref().is_none_or(|it| it.reads_now_or_seen(path)))
-        {
+        match first_read(group_by, &self.0) {
             None => Ok(()),
             Some(path) => Err(Refusal::forbidden(format!(
                 "`group_by` reads `{path}`, so its groups need the right to see sensitive facts: \

@@ -30,6 +30,7 @@ use crate::fleet::restore::{
 };
 use crate::fleet::rotation::Rotator;
 use crate::fleet::store_list::StoreLists;
+use crate::hunts::shelf::Shelf;
 use crate::metrics::Metrics;
 use crate::monitors::webhook::Webhooks;
 use crate::overlay::Overlay;
@@ -63,6 +64,7 @@ pub struct AppState {
     pub sweeper: Arc<Sweeper>,
     pub pipeline: Arc<Pipeline>,
     pub content: Arc<Content>,
+    pub hunts: Arc<Shelf>,
     pub webhooks: Arc<Webhooks>,
     pub connections: Connections,
     pub downloads: Arc<Downloads>,

@@ -5,5 +5,5 @@ mod rows;
 mod scope;
 
 pub use self::questions::{Pinned, check};
-pub use self::rows::{Family, all, entries, named, publish, withdraw};
+pub use self::rows::{Family, all, entries, hold, named, publish, release, withdraw};
 pub use self::scope::{for_scope, for_sweep};

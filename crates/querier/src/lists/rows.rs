@@ -7,9 +7,10 @@ use axum::http::StatusCode;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use tallyproof_api::lists::{NamedList, NewList, Publication, PublishedList, contents};
-use tallyproof_ledger::{Change, Changed, Ledger, Table};
+use tallyproof_ledger::{Change, Changed, Ledger, Scan, Table};
 use tallyproof_protocol::content::{ContentId, id_of};
 use tallyproof_question::list::{self, Encoded, List, ListKind};
+use tallyproof_sketch::ListVersion;
 use tokio::sync::Mutex;
 
 use crate::blocking::run_blocking;
@@ -272,14 +273,69 @@ async fn change<T>(
     Err(busy())
 }
 
-/// The entries of the lists that are `going`, unless another list has the same.
+/// The entries of the lists that are `going`, unless another list has the same, or they are held.
 fn own_content(
     ledger: &Ledger,
     going: impl Fn(&PublishedList) -> bool,
 ) -> Result<Vec<ContentId>, Refusal> {
     let (going, staying): (Vec<_>, Vec<_>) = all(ledger)?.into_iter().partition(going);
-    let digests = going.iter().map(|it| it.digest);
-    Ok(digests.filter(|digest| staying.iter().all(|it| it.digest != *digest)).collect())
+    let mut own = Vec::new();
+    for PublishedList { digest, .. } in going {
+        if staying.iter().all(|it| it.digest != digest) && holders(ledger, digest)? == 0 {
+            own.push(digest);
+        }
+    }
+    Ok(own)
+}
+
+/// Adds to `change` that hosts keep these versions for `holder`, whatever becomes of their lists.
+pub fn hold(
+    ledger: &Ledger,
+    change: Change,
+    holder: &str,
+    versions: &[ListVersion],
+) -> Result<Change, Refusal> {
+    let mut change = in_turn(ledger, change, versions)?;
+    for it in versions {
+        if named(ledger, &it.name)?.digest != it.digest {
+            return Err(Refusal::unavailable(format!("{} has just changed: try again", it.name)));
+        }
+        change = change.put(tables::LIST_HOLDS, &format!("{}/{holder}", it.digest), Vec::new());
+    }
+    Ok(change)
+}
+
+/// The reverse of [`hold`].
+pub fn release(
+    ledger: &Ledger,
+    change: Change,
+    holder: &str,
+    versions: &[ListVersion],
+) -> Result<Change, Refusal> {
+    let (mut change, mut unused) = (in_turn(ledger, change, versions)?, Vec::new());
+    for &ListVersion { digest, .. } in versions {
+        if holders(ledger, digest)? <= 1 && all(ledger)?.iter().all(|it| it.digest != digest) {
+            unused.push(digest);
+        }
+        change = change.delete(tables::LIST_HOLDS, &format!("{digest}/{holder}"));
+    }
+    content::replace(ledger, change, &unused, &[])
+}
+
+/// Makes a change about any versions fail if a list changes first.
+fn in_turn(ledger: &Ledger, change: Change, versions: &[ListVersion]) -> Result<Change, Refusal> {
+    let (table, key) = LAST_CHANGE;
+    let last = ledger.get(table, key)?.map(|row| row.revision);
+    Ok(match versions {
+        [] => change,
+        _ => change.expect(table, key, last).put(table, key, Vec::new()),
+    })
+}
+
+fn holders(ledger: &Ledger, digest: ContentId) -> Result<usize, Refusal> {
+    Ok(ledger
+        .scan(tables::LIST_HOLDS, Scan { prefix: digest.to_string(), ..Scan::default() })?
+        .len())
 }
 
 fn unknown(ledger: &Ledger, name: &str) -> Refusal {

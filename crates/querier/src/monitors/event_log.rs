@@ -3,7 +3,7 @@
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use tallyproof_api::monitor::Payload;
-use tallyproof_ledger::{Change, Ledger, Row, Scan};
+use tallyproof_ledger::{Change, Ledger, Row, Scan, Table};
 use utoipa::ToSchema;
 
 use crate::refusal::Refusal;
@@ -31,16 +31,31 @@ struct Dated<E> {
 
 /// Makes `change` add an event, and delete a few that have expired.
 pub fn append(ledger: &Ledger, change: Change, event: &LoggedEvent) -> Result<Change, Refusal> {
-    let oldest = ledger.scan(EVENT_LOG, Scan { limit: PRUNED_TOGETHER, ..Scan::default() })?;
+    append_to(EVENT_LOG, ledger, change, &[event])
+}
+
+/// The same for any log whose events have a `timestamp`.
+pub fn append_to(
+    log: Table,
+    ledger: &Ledger,
+    change: Change,
+    events: &[impl Serialize],
+) -> Result<Change, Refusal> {
+    let oldest = ledger.scan(log, Scan { limit: PRUNED_TOGETHER, ..Scan::default() })?;
     let now = Timestamp::from_millisecond(ledger.agreed_time_ms() as i64).unwrap_or_default();
     let expired = expired(&oldest, now).iter();
-    let change = expired.fold(change, |change, row| change.delete(EVENT_LOG, &row.key));
-    Ok(change.append(EVENT_LOG, tables::encode(&Dated { event, logged_at: Some(now) })))
+    let change = expired.fold(change, |change, row| change.delete(log, &row.key));
+    let rows = events.iter().map(|event| tables::encode(&Dated { event, logged_at: Some(now) }));
+    Ok(rows.fold(change, |change, row| change.append(log, row)))
 }
 
 /// The newest of the old rows stays: after a quiet month, it is the cursor of every follower.
 fn expired(oldest: &[Row], now: Timestamp) -> &[Row] {
-    let date = |it: Dated<LoggedEvent>| it.logged_at.unwrap_or(it.event.payload.timestamp);
+    #[derive(Deserialize)]
+    struct AnyEvent {
+        timestamp: Timestamp,
+    }
+    let date = |it: Dated<AnyEvent>| it.logged_at.unwrap_or(it.event.timestamp);
     let is_old = |row: &&Row| tables::decode(row).is_ok_and(|it| date(it) < now - KEPT_FOR);
     &oldest[..oldest.iter().take_while(is_old).count().saturating_sub(1)]
 }

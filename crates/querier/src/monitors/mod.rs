@@ -7,7 +7,7 @@
 
 mod clearing;
 pub mod delivery;
-mod destination;
+pub mod destination;
 mod draft;
 pub mod event_log;
 mod heard;

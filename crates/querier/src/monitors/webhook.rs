@@ -44,7 +44,7 @@ pub struct Particulars {
 pub struct Webhooks {
     outbound: Outbound,
     metrics: Arc<Metrics>,
-    console_url: String,
+    pub console_url: String,
 }
 
 impl Webhooks {
@@ -77,7 +77,23 @@ impl Webhooks {
         payload: &Payload,
         timeout: Duration,
     ) -> Result<(), String> {
-        let outcome = match signed(webhook, id, payload) {
+        let EventData { text, expression, url, .. } = &payload.data;
+        let body = match webhook.format {
+            Format::Json => tables::encode(payload),
+            Format::Slack => slack(text, expression, url),
+        };
+        self.post(webhook, id, body, timeout).await
+    }
+
+    /// Like [`Self::call`], with any JSON.
+    pub async fn post(
+        &self,
+        webhook: &Webhook,
+        id: &str,
+        body: Vec<u8>,
+        timeout: Duration,
+    ) -> Result<(), String> {
+        let outcome = match signed(webhook, id, body) {
             Ok(request) => {
                 let outbound = self.outbound.clone();
                 run_blocking(move || outbound.send(request, timeout).map(|reply| reply.status()))
@@ -187,11 +203,7 @@ pub fn new_id() -> String {
     format!("msg_{}", hex::encode(rand::random::<[u8; 16]>()))
 }
 
-fn signed(webhook: &Webhook, id: &str, payload: &Payload) -> anyhow::Result<Request<Vec<u8>>> {
-    let body = match webhook.format {
-        Format::Json => serde_json::to_vec(payload)?,
-        Format::Slack => serde_json::to_vec(&serde_json::json!({ "text": slack(&payload.data) }))?,
-    };
+fn signed(webhook: &Webhook, id: &str, body: Vec<u8>) -> anyhow::Result<Request<Vec<u8>>> {
     let now = Timestamp::now().as_second();
     let signature = standardwebhooks::Webhook::new(&webhook.secret)?.sign(id, now, &body)?;
     let mut request = Request::post(&webhook.url)
@@ -207,8 +219,9 @@ fn signed(webhook: &Webhook, id: &str, payload: &Payload) -> anyhow::Result<Requ
 
 /// Formats an event for Slack. The text is escaped, since it can hold a host's name, which must not
 /// become a link or a mention.
-fn slack(event: &EventData) -> String {
+pub fn slack(text: &str, expression: &str, url: &str) -> Vec<u8> {
     let escape = |text: &str| text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;");
-    let [text, expression] = [&event.text, &event.expression].map(|text| escape(text));
-    format!("{text}.\n`{expression}`\n<{}|Open in Tallyproof>", event.url)
+    let [text, expression] = [text, expression].map(escape);
+    let text = format!("{text}.\n`{expression}`\n<{url}|Open in Tallyproof>");
+    tables::encode(&serde_json::json!({ "text": text }))
 }

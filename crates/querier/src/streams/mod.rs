@@ -1,4 +1,5 @@
-//! Saved answers, monitors' events and the audit log, in the order in which the ledger committed them.
+//! Saved answers, monitors' events, hunts' matches and the audit log, in the order in which the ledger
+//! committed them.
 //!
 //! A querier keeps nothing about its followers, and reads only what is committed. So any querier
 //! can continue from any cursor.
@@ -21,6 +22,7 @@ pub use self::cursor::Cursor;
 use crate::access::sensitive::{self, Hidden};
 use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
+use crate::hunts::matched::HuntEvent;
 use crate::monitors::event_log::LoggedEvent;
 use crate::refusal::Refusal;
 use crate::tables::{self, AUDIT, AuditEntry, EVENT_LOG};
@@ -48,6 +50,7 @@ enum Content {
     #[schema(value_type = Answer)]
     Answer(Box<RawValue>),
     Event(LoggedEvent),
+    Hunt(HuntEvent),
     Audit(AuditEntry),
 }
 
@@ -66,6 +69,20 @@ pub async fn read(
         Stream::Events => rows(ledger, stream, EVENT_LOG, start, limit, |event: LoggedEvent| {
             (event.payload.timestamp, Content::Event(event))
         }),
+        Stream::Hunts => {
+            let lines =
+                rows(ledger, stream, tables::HUNT_MATCH_LOG, start, limit, |event: HuntEvent| {
+                    (event.payload.timestamp, Content::Hunt(event))
+                })?;
+            // Like the hunt itself, it shows only what three disks have.
+            let newest = Scan { limit: 1, reverse: true, ..Scan::default() };
+            if !lines.is_empty()
+                && let Some(row) = ledger.scan(tables::HUNT_MATCH_LOG, newest)?.pop()
+            {
+                ledger.await_saved(row.revision, ledger_deadline()).await?;
+            }
+            Ok(lines)
+        }
         Stream::Audit => rows(ledger, stream, AUDIT, start, limit, |entry: AuditEntry| {
             (entry.at, Content::Audit(entry))
         }),

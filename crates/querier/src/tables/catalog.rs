@@ -141,6 +141,20 @@ tables! {
     LISTS = "lists", Named("list"), WithItsChange;
     /// One row, which every change to a list expects and replaces.
     LIST_CHANGES = "list-changes", Lost, WithItsChange;
+    /// An empty row for each version of a list that hosts must keep for an open hunt, by its digest and the hunt.
+    LIST_HOLDS = "list-holds", Lost, WithItsChange;
+    /// Each hunt's definition, by its name. See [`crate::hunts::stored`].
+    HUNTS = "hunts", Named("hunt"), WithItsChange;
+    /// The hosts that were in its scope when it started, packed, by its ID.
+    HUNT_HOSTS = "hunt-hosts", Lost, WithItsChange;
+    /// Its answers, packed, by its ID and their number. No number is left out, and no row changes.
+    HUNT_BATCHES = "hunt-batches", Lost, Dropped;
+    /// How far its webhook has got, by its ID.
+    HUNT_WEBHOOKS = "hunt-webhooks", Lost, Dropped;
+    /// An empty row for each hunt that has expired and still has batches, by its ID.
+    EXPIRED_HUNTS = "expired-hunts", Lost, WithItsChange;
+    /// All hunts' events, in one order.
+    HUNT_MATCH_LOG = "hunt-match-log", Lost, Dropped;
     /// Each monitor's definition, by its name. See [`crate::monitors::stored`].
     DEFINITIONS = "monitors", Kept, WithItsChange;
     /// Each monitor's state, by its name.

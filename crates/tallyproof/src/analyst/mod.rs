@@ -7,12 +7,14 @@ mod fleet;
 mod groups;
 mod hits;
 mod host;
+mod hunt;
 mod indicators;
 mod late;
 mod lists;
 mod monitor;
 mod saved;
 mod terminal;
+mod values;
 mod verify;
 mod watch;
 mod why;
@@ -24,12 +26,15 @@ use clap::Subcommand;
 
 pub use self::fleet::{Relays, Stores};
 pub use self::host::{Files, ShowHost};
+pub use self::hunt::HostFacts;
 pub use self::why::HostWhy;
 
 #[derive(Subcommand)]
 pub enum Command {
     Ask(ask::Ask),
     Watch(watch::Watch),
+    Hunt(hunt::Hunt),
+    Stack(hunt::Stack),
     Monitor(monitor::Monitor),
     /// List and show saved answers, and download their evidence
     #[command(subcommand)]
@@ -64,6 +69,8 @@ impl Command {
         match self {
             Self::Ask(ask) => ask.run(),
             Self::Watch(watch) => watch.run(),
+            Self::Hunt(hunt) => hunt.run().map(succeeded),
+            Self::Stack(stack) => stack.run(),
             Self::Monitor(monitor) => monitor.run().map(succeeded),
             Self::Answer(AnswerAction::List(history)) | Self::History(history) => {
                 history.run().map(succeeded)

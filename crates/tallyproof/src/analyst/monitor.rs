@@ -179,7 +179,7 @@ impl Monitor {
     }
 }
 
-fn headers(arguments: &[String]) -> Result<BTreeMap<String, String>> {
+pub(super) fn headers(arguments: &[String]) -> Result<BTreeMap<String, String>> {
     let mut headers = BTreeMap::new();
     for argument in arguments {
         let text = match argument.strip_prefix('@') {

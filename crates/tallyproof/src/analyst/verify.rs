@@ -10,12 +10,13 @@ use tallyproof_files as files;
 use tallyproof_registry::{Bytes, PublicKey, Registry};
 use tallyproof_sketch::{Answer, HostLists, HostState, LateRecord};
 
+use super::hunt::rows;
 use super::terminal::{
     DIM, GREEN, RED, YELLOW, harmless, paint, print, print_json, with_progress, wrap,
 };
 use super::{display, late, saved};
 
-/// Check an answer's evidence, offline
+/// Check an answer's evidence or a hunt's rows, offline
 ///
 /// Checks every signature, and works out the count and status again. Exits with 0 if the evidence
 /// is valid, and 1 if it is rejected. That proves the matches that signed. It cannot prove that the
@@ -28,7 +29,7 @@ use super::{display, late, saved};
   tallyproof answer evidence ID --output evidence.json --fleet fleet.json
   tallyproof verify evidence.json --fleet fleet.json --fleet-key HEX")]
 pub struct Verify {
-    /// The evidence file, from `tallyproof answer evidence` or the console
+    /// The file from `tallyproof answer evidence`, `hunt export` or the console
     evidence: PathBuf,
     /// The signed registry, from `tallyproof answer evidence --fleet` or /v1/fleet
     #[arg(long, value_name = "FILE")]
@@ -67,6 +68,14 @@ struct Dated {
 
 impl Verify {
     pub fn run(self) -> Result<ExitCode> {
+        if rows::are_in(&self.evidence) {
+            match with_progress("Checking", || self.check_rows()) {
+                Ok(proven) if self.json => print_json(&serde_json::to_vec(&proven)?)?,
+                Ok(proven) => print(proven.lines())?,
+                Err(error) => return Ok(reject(&error)),
+            }
+            return Ok(ExitCode::SUCCESS);
+        }
         match with_progress("Checking", || self.check()) {
             Ok(verified) if self.json => print_json(&serde_json::to_vec(&verified)?)?,
             Ok(Verified { answer, fleet_key, signed_by, signer_retired, late }) => {
@@ -84,17 +93,13 @@ impl Verify {
                 display::answer(&answer, None, self.all)?;
                 late.iter().try_for_each(|it| late::show(it, &answer, self.all))?;
             }
-            Err(error) => {
-                let reason = harmless(&format!("{error:#}"));
-                anstream::eprintln!("{} {reason}", paint(RED.bold(), "rejected:"));
-                return Ok(ExitCode::FAILURE);
-            }
+            Err(error) => return Ok(reject(&error)),
         }
         Ok(ExitCode::SUCCESS)
     }
 
-    fn check(&self) -> Result<Verified> {
-        let evidence = files::read(&self.evidence)?;
+    /// With the fleet key that is trusted.
+    fn registry(&self) -> Result<(Registry, Bytes<32>)> {
         let registry = Registry::from_signed_json(&files::read(&self.fleet)?)
             .with_context(|| self.fleet.display().to_string())?;
         let (first, fleet_key) =
@@ -104,6 +109,19 @@ impl Verify {
             "{} is the registry of another fleet, or is older than that key. Its first key is {first}",
             self.fleet.display()
         );
+        Ok((registry, fleet_key))
+    }
+
+    fn check_rows(&self) -> Result<rows::Proven> {
+        ensure!(self.late.is_none(), "a hunt has no late record");
+        let (registry, fleet_key) = self.registry()?;
+        rows::verify(&self.evidence, &registry, fleet_key)
+            .with_context(|| self.evidence.display().to_string())
+    }
+
+    fn check(&self) -> Result<Verified> {
+        let evidence = files::read(&self.evidence)?;
+        let (registry, fleet_key) = self.registry()?;
         let answer = tallyproof_sketch::verify(&evidence, &registry)
             .with_context(|| self.evidence.display().to_string())?;
         let Dated { registry_version } = serde_json::from_slice(&evidence)?;
@@ -126,6 +144,11 @@ impl Verify {
         let late = self.late.as_deref().map(check_late).transpose()?;
         Ok(Verified { answer, fleet_key, signed_by: signer.0, signer_retired, late })
     }
+}
+
+fn reject(error: &anyhow::Error) -> ExitCode {
+    anstream::eprintln!("{} {}", paint(RED.bold(), "rejected:"), harmless(&format!("{error:#}")));
+    ExitCode::FAILURE
 }
 
 /// The evidence, of this version of the registry, must already have been checked.

@@ -15,6 +15,7 @@ mod fresh_facts;
 mod group_values;
 mod heard_alone;
 mod history;
+mod hunts;
 mod indicators;
 mod kept_stores;
 mod key_procedures;

@@ -2,6 +2,7 @@ use std::fmt::Debug;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tallyproof_hunts::{Piece, Request};
 use tallyproof_protocol::content::{Catalogue, Cover};
 use tallyproof_protocol::wire::{
     Aggregate, Announcement, Call, Contents, Definitions, Down, Errand, Frame, FromAgent, Kind,
@@ -55,6 +56,8 @@ fn add_messages(samples: &mut Samples, examples: &Examples) {
             Kind::Pong => add_kind::<Pong>,
             Kind::Call => add_kind::<Call>,
             Kind::ToSource => add_kind::<Missing>,
+            Kind::HuntRequest => add_secret_kind::<Request>,
+            Kind::HuntReply => add_secret_kind::<Piece>,
         };
         add(samples, examples, kind);
     }
@@ -72,6 +75,18 @@ where
         let frame = Frame::parse(&datagram).unwrap();
         assert_eq!(link().open::<T>(frame).as_ref(), Some(&message));
         samples.encoded(format!("{kind:?}: {name}"), &datagram, &message);
+    }
+}
+
+fn add_secret_kind<T>(samples: &mut Samples, examples: &Examples, kind: Kind)
+where
+    T: Serialize + DeserializeOwned,
+{
+    for (name, message) in examples.of::<T>() {
+        let mut datagram = Vec::new();
+        link().write_secret(&mut datagram, kind, 0x0a0b_0c0d, &message);
+        assert!(link().open_secret::<T>(Frame::parse(&datagram).unwrap()).is_some());
+        samples.bytes(format!("{kind:?}: {name}"), &datagram);
     }
 }
 

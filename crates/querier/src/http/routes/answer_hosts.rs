@@ -191,7 +191,7 @@ impl Format {
 }
 
 /// A spreadsheet would run a cell that starts like a formula, so such a cell gets an apostrophe.
-fn not_formula(name: &str) -> String {
+pub(super) fn not_formula(name: &str) -> String {
     let is_formula = name.trim_start().starts_with(['=', '+', '-', '@']);
     [if is_formula { "'" } else { "" }, name].concat()
 }

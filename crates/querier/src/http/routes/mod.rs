@@ -14,6 +14,8 @@ mod gauges;
 mod health;
 mod holidays;
 mod hosts;
+mod hunt_statement;
+mod hunts;
 mod indicators;
 mod keys;
 mod late;
@@ -141,6 +143,13 @@ fn documented() -> OpenApiRouter<AppState> {
         .routes(routes!(feeds::lists).layer(DefaultBodyLimit::max(feeds::MAX_BODY_BYTES)))
         .routes(routes!(monitors::history))
         .routes(routes!(monitors::test))
+        .routes(routes!(hunts::list))
+        .routes(routes!(hunts::show, hunts::begin, hunts::stop))
+        .routes(routes!(hunts::hosts))
+        .routes(routes!(hunts::values))
+        .routes(routes!(hunts::rows))
+        .routes(routes!(hunt_statement::sign))
+        .routes(routes!(hunts::call).layer(DefaultBodyLimit::max(hunts::MAX_CALL_BYTES)))
         .routes(routes!(fleet::registry))
         .routes(routes!(fleet::relays, enrol::relay))
         .routes(routes!(members::remove_relay))
@@ -200,6 +209,7 @@ fn documented() -> OpenApiRouter<AppState> {
         .routes(routes!(access::audit))
         .routes(routes!(streams::answers))
         .routes(routes!(streams::events))
+        .routes(routes!(streams::hunts))
         .routes(routes!(streams::audit))
         .routes(routes!(health::status))
         .routes(routes!(health::healthz))

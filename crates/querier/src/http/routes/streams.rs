@@ -1,4 +1,4 @@
-//! Following answers, monitors' events and the audit log.
+//! Following answers, monitors' events, hunts' matches and the audit log.
 
 use axum::extract::State;
 use axum::http::header;
@@ -53,6 +53,20 @@ pub async fn events(
     Query(position): Query<Position>,
 ) -> Result<Response, Refusal> {
     position.read(&ledger, &token, Stream::Events).await
+}
+
+/// Follow every hunt's matches
+///
+/// They come without their values, and are kept for 30 days. A stack has none, unless it has a webhook.
+#[utoipa::path(get, path = "/v1/streams/hunts", tag = "streams", operation_id = "follow_hunts", params(Position),
+    responses((status = 200, description = "One JSON object a line, oldest first. Empty if nothing is new.",
+        content_type = "application/x-ndjson", body = Line)))]
+pub async fn hunts(
+    State(ledger): State<Ledger>,
+    Reader(token): Reader,
+    Query(position): Query<Position>,
+) -> Result<Response, Refusal> {
+    position.read(&ledger, &token, Stream::Hunts).await
 }
 
 /// Follow the audit log

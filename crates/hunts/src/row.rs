@@ -1,0 +1,58 @@
+//! One match as it is exported, and the check of its host's signature.
+
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use tallyproof_registry::{AgentId, Registry, Signature};
+use tallyproof_sketch::values::canonical;
+
+use crate::terms::Terms;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Row {
+    pub host: String,
+    pub store: String,
+    pub region: String,
+    /// When the answer was saved, by the queriers' clocks. No signature covers it.
+    pub answered_at: String,
+    /// Null if the hunt has no `select`, or there is an `error`.
+    pub value: Box<RawValue>,
+    /// Why the host matches and has no value.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub error: Option<String>,
+    /// The sensitive paths that were taken out of the value, for this reader.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub hidden: Vec<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub proof: Option<Proof>,
+}
+
+/// With the registry, all that it takes to check one row by itself.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Proof {
+    pub agent: AgentId,
+    pub signature: Signature,
+    pub hunt: Terms,
+}
+
+impl Row {
+    /// Checks that the row's host has signed its match and its value, if it claims so. Returns what
+    /// the host was then asked.
+    pub fn verify(&self, registry: &Registry) -> Result<Option<&Terms>, &'static str> {
+        let Some(Proof { agent, signature, hunt }) = &self.proof else { return Ok(None) };
+        let entry = registry.agents.get(agent.index()).ok_or("the registry has no such agent")?;
+        let labels = [&entry.host, &registry.stores[entry.store.index()].name, &entry.region];
+        if labels != [&self.host, &self.store, &self.region] {
+            return Err("the registry has another host, store or region for its agent");
+        }
+        let value = match canonical(self.value.get()).ok_or("its value is nested too deeply")? {
+            json if hunt.select.is_some() && self.error.is_none() => json,
+            json if json == "null" => String::new(),
+            _ => return Err("it has a value, and its host signed none"),
+        };
+        match entry.key.verify(&hunt.signed_bytes(*agent, &value), signature) {
+            true => Ok(Some(hunt)),
+            false => Err("its host did not sign this match with this value"),
+        }
+    }
+}

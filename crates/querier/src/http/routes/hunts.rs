@@ -1,0 +1,355 @@
+//! Questions that stay open until each host has answered.
+
+use std::cmp::Reverse;
+use std::io;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{FromRef, State};
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use serde::Deserialize;
+use tallyproof_api::enrolment::Member;
+use tallyproof_api::hunts::{
+    Hunt, HuntAnswers, HuntAsks, HuntHosts, HuntPage, HuntValues, HuntedState, NewHunt, Pending,
+};
+use tallyproof_api::token::Token;
+use tallyproof_hunts::{Hosts, MAX_REPLY_BYTES, Results, Row};
+use tallyproof_registry::Registry;
+use tallyproof_sketch::values::Paging;
+use utoipa::{IntoParams, ToSchema};
+
+use super::answer_hosts::not_formula;
+use super::extract::{Analyst, Body, Path, Query, Reader, check_name};
+use super::replies::json_bytes;
+use super::signed::{Enrolled, encrypted_json};
+use crate::asking::sweeper::Sweeper;
+use crate::blocking::{run_blocking, run_queued};
+use crate::config::QuerierConfig;
+use crate::fleet::presence::Presence;
+use crate::fleet::presence::hosts::Snapshot;
+use crate::http::state::AppState;
+use crate::hunts::report::{self, FleetNow};
+use crate::hunts::rows::{Matches, WhichRows};
+use crate::hunts::shelf::{Loaded, Shelf};
+use crate::hunts::stored::Definition;
+use crate::hunts::{calls, start};
+use crate::overlay::Overlay;
+use crate::refusal::Refusal;
+use crate::tables;
+
+/// Replies come in hex.
+pub const MAX_CALL_BYTES: usize = 2 * MAX_REPLY_BYTES + 1024;
+const NAME: &str = "a hunt's name";
+/// Rows are streamed in chunks of about this size, since a whole fleet's may be gigabytes.
+const CHUNK_BYTES: usize = 256 << 10;
+const COLUMNS: &str = "host,store,region,answered_at,signed,error,value\r\n";
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct WhichHunts {
+    /// 300 if not given, and at most 1,000.
+    limit: Option<usize>,
+    /// The `next` of the page before.
+    after: Option<usize>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct WhichHosts {
+    #[param(inline)]
+    state: HuntedState,
+    /// Of the pending hosts, only those that stand so now.
+    #[param(inline)]
+    why: Option<Pending>,
+    /// Of the matches, only those that have this element, given as JSON.
+    value: Option<String>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct WhichFormat {
+    /// `jsonl` if not given.
+    #[param(inline)]
+    format: Option<RowFormat>,
+}
+
+#[derive(Clone, Copy, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum RowFormat {
+    Jsonl,
+    Csv,
+}
+
+/// What it takes to show a hunt.
+pub struct Hunts {
+    shelf: Arc<Shelf>,
+    presence: Arc<Presence>,
+    sweeper: Arc<Sweeper>,
+}
+
+impl FromRef<AppState> for Hunts {
+    fn from_ref(app: &AppState) -> Self {
+        Self {
+            shelf: app.hunts.clone(),
+            presence: app.presence.clone(),
+            sweeper: app.sweeper.clone(),
+        }
+    }
+}
+
+impl Hunts {
+    /// Also gives a registry that has all of the hunt's hosts.
+    pub async fn find(
+        &self,
+        name: &str,
+    ) -> Result<(Definition, Arc<Loaded>, Arc<Registry>), Refusal> {
+        check_name(NAME, name)?;
+        let definition = Definition::find(&self.shelf.ledger, name).await?;
+        let loaded = self.shelf.load(&definition).await?;
+        Ok((definition, loaded, self.shelf.fleet.current().await))
+    }
+
+    async fn snapshot(&self) -> Result<Snapshot, Refusal> {
+        Snapshot::take(self.presence.clone(), self.sweeper.last_sweep()).await
+    }
+
+    pub async fn describe(&self, name: &str) -> Result<Hunt, Refusal> {
+        let snapshot = self.snapshot().await?;
+        let ((definition, loaded, registry), shelf) = (self.find(name).await?, self.shelf.clone());
+        let fleet = FleetNow { registry, snapshot };
+        run_blocking(move || report::describe(&shelf, &definition, &loaded, &fleet)).await
+    }
+
+    /// Refuses a caller who may not see all of the hunt's values.
+    pub fn check_whole(
+        &self,
+        token: &Token,
+        Definition { terms, .. }: &Definition,
+    ) -> Result<(), Refusal> {
+        if !start::hidden_from(&self.shelf.ledger, token, terms)?.is_empty()
+            && terms.selects_all_facts()
+        {
+            return Err(Refusal::forbidden(
+                "this hunt has all of a host's facts, and some are sensitive: read its rows instead",
+            ));
+        }
+        Ok(())
+    }
+}
+
+/// List hunts
+#[utoipa::path(get, path = "/v1/hunts", tag = "hunts", operation_id = "list_hunts", params(WhichHunts),
+    responses((status = 200, description = "The open hunts, and then the newest.", body = HuntPage)))]
+pub async fn list(
+    State(shelf): State<Arc<Shelf>>,
+    _: Reader,
+    Query(WhichHunts { limit, after }): Query<WhichHunts>,
+) -> Result<Json<HuntPage>, Refusal> {
+    let all = shelf.definitions().await?;
+    let (mut all, mut hunts) = (Vec::from_iter(all.iter()), Vec::new());
+    all.sort_by_key(|it| (it.closed.is_some(), Reverse(it.terms.started_s)));
+    let (start, limit) = (after.unwrap_or(0).min(all.len()), limit.unwrap_or(300).clamp(1, 1000));
+    for hunt in all.iter().skip(start).take(limit) {
+        let counts = match hunt.final_counts {
+            Some(counts) => counts,
+            None => shelf.load(hunt).await?.read(Results::counts).await,
+        };
+        hunts.push(report::summary(hunt, counts));
+    }
+    Ok(Json(HuntPage { hunts, next: Some(start + limit).filter(|&it| it < all.len()) }))
+}
+
+/// Start a hunt
+///
+/// Each host that is in its scope now answers once: at once if it is running, or else when it
+/// returns. The same request again changes nothing, and another under that name gets 409, as does
+/// one beyond 256 open hunts. Needs the analyst role, or the admin role for a webhook, and the right
+/// to any sensitive fact that it reads. It is in the audit log.
+#[utoipa::path(put, path = "/v1/hunts/{name}", tag = "hunts", operation_id = "start_hunt",
+    params(("name" = String, Path)), request_body = NewHunt,
+    responses((status = 200, description = "The hunt, with any webhook secret.", body = Hunt)))]
+pub async fn begin(
+    State(hunts): State<Hunts>,
+    State(config): State<Arc<QuerierConfig>>,
+    State(overlay): State<Arc<Overlay>>,
+    Analyst(token): Analyst,
+    Path(name): Path,
+    Body(new): Body<NewHunt>,
+) -> Result<Json<Hunt>, Refusal> {
+    check_name(NAME, &name)?;
+    let Definition { webhook, .. } =
+        start::start(&hunts.shelf, (&overlay, config.console_url()), &token, (&name, new)).await?;
+    Ok(Json(Hunt { secret: webhook.map(|it| it.secret), ..hunts.describe(&name).await? }))
+}
+
+/// Describe a hunt
+///
+/// Every answer that it counts is on three disks.
+#[utoipa::path(get, path = "/v1/hunts/{name}", tag = "hunts", operation_id = "hunt",
+    params(("name" = String, Path)),
+    responses((status = 200, description = "The hunt, and how far it has got.", body = Hunt)))]
+pub async fn show(
+    State(hunts): State<Hunts>,
+    _: Reader,
+    Path(name): Path,
+) -> Result<Json<Hunt>, Refusal> {
+    hunts.describe(&name).await.map(Json)
+}
+
+/// Stop a hunt
+///
+/// Its results stay for as long as answers do. Needs whoever started it, or the admin role.
+#[utoipa::path(delete, path = "/v1/hunts/{name}", tag = "hunts", operation_id = "stop_hunt",
+    params(("name" = String, Path)), responses((status = 204, description = "It is closed.")))]
+pub async fn stop(
+    State(shelf): State<Arc<Shelf>>,
+    Analyst(token): Analyst,
+    Path(name): Path,
+) -> Result<StatusCode, Refusal> {
+    check_name(NAME, &name)?;
+    start::stop(&shelf.ledger, &token, &name).await.map(|()| StatusCode::NO_CONTENT)
+}
+
+/// List a hunt's hosts
+#[utoipa::path(get, path = "/v1/hunts/{name}/hosts", tag = "hunts", operation_id = "hunt_hosts",
+    params(("name" = String, Path), WhichHosts),
+    responses((status = 200, description = "Every host in this state.", body = HuntHosts)))]
+pub async fn hosts(
+    State(hunts): State<Hunts>,
+    Reader(token): Reader,
+    Path(name): Path,
+    Query(WhichHosts { state, why, value }): Query<WhichHosts>,
+) -> Result<Response, Refusal> {
+    let (definition, loaded, registry) = hunts.find(&name).await?;
+    let agents: Hosts = match (state, why, value) {
+        (_, None, None) => loaded.read(move |it| report::hosts_in(it, state)).await,
+        (HuntedState::Pending, Some(why), None) => {
+            let fleet =
+                FleetNow { registry: Arc::clone(&registry), snapshot: hunts.snapshot().await? };
+            let find = move || {
+                let pending = fleet.pending(&loaded.results());
+                pending.filter(|it| it.1 == why).map(|it| it.0.0).collect()
+            };
+            run_blocking(find).await
+        }
+        (HuntedState::Matched, None, value) => {
+            hunts.check_whole(&token, &definition)?;
+            let (ledger, which) =
+                (hunts.shelf.ledger.clone(), WhichRows { value, ..<_>::default() });
+            let find = move || {
+                let mut matches = Matches::new(ledger, loaded, &which)?;
+                let found = std::iter::from_fn(|| matches.next().transpose());
+                found.map(|it| Ok(it?.0.agent.0)).collect::<Result<_, Refusal>>()
+            };
+            run_blocking(find).await?
+        }
+        _ => {
+            let reason = "`why` goes with `state=pending`, and `value` with `state=matched`";
+            return Err(Refusal::bad_request(reason));
+        }
+    };
+    let encode = move || tables::encode(&HuntHosts { hosts: report::names(agents, &registry) });
+    Ok(json_bytes(run_queued(encode).await.into()))
+}
+
+/// Count a hunt's values
+///
+/// If a host's value is a list, each different element counts that host once. Needs the right to
+/// any sensitive fact that `select` reads.
+#[utoipa::path(get, path = "/v1/hunts/{name}/values", tag = "hunts", operation_id = "hunt_values",
+    params(("name" = String, Path), Paging),
+    responses((status = 200, description = "One page of values.", body = HuntValues)))]
+pub async fn values(
+    State(hunts): State<Hunts>,
+    Reader(token): Reader,
+    Path(name): Path,
+    Query(paging): Query<Paging>,
+) -> Result<Json<HuntValues>, Refusal> {
+    let (definition, loaded, registry) = hunts.find(&name).await?;
+    hunts.check_whole(&token, &definition)?;
+    Ok(Json(loaded.read(move |it| report::values(it, paging, &registry)).await))
+}
+
+/// Export a hunt's matches
+///
+/// One row for each, in the order of saving, with `host`, `store`, `region`, `answered_at` and
+/// `value`, and an `error` if it has no value. The first 512 have a `proof`, for `tallyproof verify`.
+/// Needs the right to any sensitive fact that `select` reads.
+#[utoipa::path(get, path = "/v1/hunts/{name}/rows", tag = "hunts", operation_id = "hunt_rows",
+    params(("name" = String, Path), WhichFormat, WhichRows),
+    responses((status = 200, description = "The matches.",
+        content((String = "application/jsonl"), (String = "text/csv")))))]
+pub async fn rows(
+    State(hunts): State<Hunts>,
+    Reader(token): Reader,
+    Path(name): Path,
+    Query(WhichFormat { format }): Query<WhichFormat>,
+    Query(which): Query<WhichRows>,
+) -> Result<Response, Refusal> {
+    let ((definition, loaded, registry), ledger) =
+        (hunts.find(&name).await?, hunts.shelf.ledger.clone());
+    let hidden = start::hidden_from(&ledger, &token, &definition.terms)?;
+    if which.value.is_some() {
+        hunts.check_whole(&token, &definition)?;
+    }
+    let format = format.unwrap_or(RowFormat::Jsonl);
+    let (media_type, heading) = match format {
+        RowFormat::Jsonl => ("application/jsonl", ""),
+        RowFormat::Csv => {
+            ("text/csv; charset=utf-8", if which.after > Some(0) { "" } else { COLUMNS })
+        }
+    };
+    let matches = run_blocking(move || Matches::new(ledger, loaded, &which)).await?;
+    let about = Arc::new((registry, hidden));
+    let next_chunk = move |(mut matches, mut chunk): (Matches, Vec<u8>)| {
+        let about = Arc::clone(&about);
+        run_queued(move || {
+            while chunk.len() < CHUNK_BYTES
+                && let Some(row) = matches
+                    .next_row(&about.0, &about.1)
+                    .map_err(|it| io::Error::other(it.reason))?
+            {
+                format.write(&row, &mut chunk)?;
+            }
+            io::Result::Ok((!chunk.is_empty()).then_some((chunk, (matches, Vec::new()))))
+        })
+    };
+    let chunks = futures_util::stream::try_unfold((matches, heading.into()), next_chunk);
+    Ok(([(header::CONTENT_TYPE, media_type)], axum::body::Body::from_stream(chunks))
+        .into_response())
+}
+
+impl RowFormat {
+    fn write(self, row: &Row, to: &mut Vec<u8>) -> io::Result<()> {
+        if let Self::Jsonl = self {
+            serde_json::to_writer(&mut *to, row)?;
+            to.push(b'\n');
+            return Ok(());
+        }
+        let Row { host, store, region, answered_at, value, error, proof, .. } = row;
+        let text = serde_json::from_str(value.get()).unwrap_or_else(|_| value.get().to_string());
+        let (signed, error) = (proof.is_some().to_string(), error.clone().unwrap_or_default());
+        let cells = [host, store, region, answered_at, &signed, &error, &text];
+        let mut csv = csv::WriterBuilder::new().terminator(csv::Terminator::CRLF).from_writer(to);
+        csv.write_record(cells.map(|it| not_formula(it)))?;
+        csv.flush()
+    }
+}
+
+/// Answer hunts
+///
+/// For agents that have no direct path, which sign the request. The reply is encrypted.
+#[utoipa::path(post, path = "/v1/hunt-answers", tag = "enrolment", operation_id = "answer_hunts",
+    request_body = HuntAnswers,
+    responses((status = 200, description = "What the caller still owes.", body = HuntAsks)))]
+pub async fn call(
+    State(shelf): State<Arc<Shelf>>,
+    Enrolled(member, key): Enrolled,
+    Body(answers): Body<HuntAnswers>,
+) -> Result<Response, Refusal> {
+    let Member::Agent(agent) = member else {
+        return Err(Refusal::forbidden("only agents answer hunts"));
+    };
+    Ok(encrypted_json(key, &calls::take(shelf, agent, answers).await?))
+}
