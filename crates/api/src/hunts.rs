@@ -1,4 +1,4 @@
-//! Hunts as the API shows them: questions that stay open until each host has answered once.
+//! Hunts as the API shows them: questions that stay open until each host has answered.
 
 use std::collections::BTreeMap;
 
@@ -33,6 +33,13 @@ pub struct NewHunt {
     pub since_s: Option<u32>,
     #[serde(default)]
     pub wait_for: WaitFor,
+    /// A returning host's no counts only once it has run for this many seconds. Without this it counts
+    /// at once, and is checked again for ten minutes if the hunt stays open.
+    #[schema(minimum = 1, maximum = 2592000)]
+    pub settle_s: Option<u32>,
+    /// Ask each match again until it says no, so that `matched` is the work that is left.
+    #[serde(default)]
+    pub until_no: bool,
     /// The URL to POST `hunt.matched` to. Only an admin may set it.
     pub webhook: Option<String>,
     #[serde(default)]
@@ -98,6 +105,8 @@ pub struct HuntSummary {
     pub select: Option<String>,
     pub since_s: Option<u32>,
     pub wait_for: WaitFor,
+    pub settle_s: Option<u32>,
+    pub until_no: bool,
     pub started_by: String,
     #[schema(value_type = String, format = DateTime)]
     pub started_at: Timestamp,
@@ -123,12 +132,18 @@ pub struct Hunt {
     pub values: u64,
     /// The matches that have no value, commonest cause first.
     pub without_value: Vec<CauseCount>,
+    /// How many matches know only part of their list, and have given that.
+    pub partial: u64,
+    /// How many hosts matched, and have since said no or left the fleet.
+    pub cleared: u64,
     /// How many of the matches are signed by their hosts.
     pub signed: u64,
     /// Every host answers from these versions.
     pub lists: Vec<ListVersion>,
     /// The counts at up to 200 moments, oldest first.
     pub progress: Vec<HuntMoment>,
+    /// The counts at the end of each day in UTC, or at their latest. `at` is when the day began.
+    pub days: Vec<HuntMoment>,
     pub warnings: Vec<String>,
     /// Its scheme, host and port.
     pub webhook: Option<String>,
@@ -189,6 +204,8 @@ pub enum Pending {
     Facts,
     /// Its agent has no leave to answer: it has just started, or has a clone
     Leave,
+    /// It says no, and has not run for long enough
+    Settling,
     /// It checks in, and is not heard
     CutOff,
     /// It is silent, and gave no notice
@@ -208,6 +225,10 @@ pub enum HuntedState {
     Pending,
     /// The matches that have no value
     WithoutValue,
+    /// The matches that know only part of their list
+    Partial,
+    /// The hosts that matched, and no longer do
+    Cleared,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -268,6 +289,7 @@ impl Pending {
             Self::Scan => "waiting for a scan to end",
             Self::Facts => "waiting for a fact to be read",
             Self::Leave => "waiting for leave to answer",
+            Self::Settling => "saying no, but only just started",
             Self::CutOff => "cut off",
             Self::Unheard => "unheard",
             Self::SwitchedOff => "switched off",
@@ -298,6 +320,9 @@ impl HuntSummary {
         let silent = number(pending);
         words
             + &match self.closed.as_ref().map(|it| (it.because, it.by.as_deref())) {
+                None if self.until_no && pending == 0 => {
+                    ". It asks each match again until it says no.".into()
+                }
                 _ if pending == 0 => ". No host is pending.".into(),
                 None => format!(". It is waiting for {silent} more."),
                 Some((_, Some(by))) => format!(". {by} stopped it before {silent} had answered."),

@@ -1,4 +1,6 @@
-//! Answers that are saved together. This is a stored format: its fields and variants keep their order.
+//! Answers that are saved together, each of which replaces any earlier one of its host.
+//!
+//! This is a stored format: its fields and variants keep their order.
 
 use std::collections::BTreeMap;
 
@@ -15,11 +17,16 @@ pub struct Batch {
     pub at_s: i64,
     /// The elements that no earlier batch has, as canonical JSON. They take the next numbers.
     pub texts: Vec<Box<str>>,
+    /// No host is among these twice in one hunt.
     pub matches: Vec<Match>,
     pub not_matched: RoaringBitmap,
+    /// Those of `not_matched` that have only just started, and are to be asked again.
+    pub unsettled: RoaringBitmap,
+    /// Hosts whose earlier match stands again, since their no has been taken back.
+    pub matched_again: RoaringBitmap,
     /// By the cause.
     pub failed: BTreeMap<String, RoaringBitmap>,
-    /// Hosts that stay pending, and have a new reason for that.
+    /// Hosts that are pending for a new reason.
     pub waiting: Vec<(AgentId, Wait)>,
 }
 

@@ -135,7 +135,7 @@ impl Compiled {
         Ok(Outcome::Match(sent, signature))
     }
 
-    /// Canonical JSON, or why there is none. Without a `select`, it is all of the facts.
+    /// Canonical JSON, less its last bracket if the list is known only in part, or why there is none. Without a `select`, it is all of the facts.
     fn value(
         &self,
         select: Option<&Question>,
@@ -144,21 +144,23 @@ impl Compiled {
         lists: Lists<'_>,
     ) -> Result<Result<String, String>, Wait> {
         let (host, most) = (answerer.agent.host(), self.terms.max_value_bytes());
-        let json = match select.map(|it| (it, it.during(host, since_s))) {
-            None => host.facts_as_json(most + 1 + char::MAX_LEN_UTF8),
-            Some((select, host)) => {
-                match select.value_as_json_with(&host, lists, most + 1 + char::MAX_LEN_UTF8) {
-                    Ok(json) => json,
-                    Err(error) => return answerer.cause(select, error, &host).map(Err),
+        let limit = most + 1 + char::MAX_LEN_UTF8;
+        let (json, is_partial) = match select.map(|it| (it, it.during(host, since_s))) {
+            None => (host.facts_as_json(limit), false),
+            Some((select, host)) => match select.known_as_json(&host, lists, limit) {
+                Ok((_, true)) if select.facts().any(answerer.is_awaiting) => {
+                    return Err(Wait::Facts);
                 }
-            }
+                Ok(known) => known,
+                Err(error) => return answerer.cause(select, error, &host).map(Err),
+            },
         };
         let fits = |it: &String| {
             it.len() <= MAX_VALUE_BYTES
                 || it.len() <= most && messages::pack(it).len() + MAX_VALUE_BYTES < MAX_REPLY_BYTES
         };
         Ok(match canonical(&json) {
-            Some(json) if fits(&json) => Ok(json),
+            Some(json) if fits(&json) => Ok(json[..json.len() - usize::from(is_partial)].into()),
             None if json.len() <= most => Err("the value cannot be written as JSON".into()),
             _ => Err(format!("the value is too large: it may have {} KiB", most >> 10)),
         })

@@ -100,6 +100,8 @@ pub enum Wait {
     Scan,
     Leave,
     Facts,
+    /// It has not run for long enough for its no to count. Only a querier says this.
+    Settling,
 }
 
 impl Ask {

@@ -16,6 +16,9 @@ pub struct Row {
     pub answered_at: String,
     /// Null if the hunt has no `select`, or there is an `error`.
     pub value: Box<RawValue>,
+    /// Whether the value is a list that may have more items than these.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub partial: bool,
     /// Why the host matches and has no value.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub error: Option<String>,
@@ -46,6 +49,9 @@ impl Row {
             return Err("the registry has another host, store or region for its agent");
         }
         let value = match canonical(self.value.get()).ok_or("its value is nested too deeply")? {
+            json if self.partial && self.error.is_none() && hunt.select.is_some() => {
+                json.strip_suffix(']').ok_or("it is no list")?.into()
+            }
             json if hunt.select.is_some() && self.error.is_none() => json,
             json if json == "null" => String::new(),
             _ => return Err("it has a value, and its host signed none"),

@@ -49,7 +49,8 @@ impl Texts {
 
     /// Each element's canonical JSON, with how many hosts have it.
     pub fn counts(&self) -> impl Iterator<Item = (u64, &str)> {
-        self.all.iter().map(|(text, holders)| (holders.count.into(), &**text))
+        let held = self.all.iter().filter(|it| it.1.count > 0);
+        held.map(|(text, holders)| (holders.count.into(), &**text))
     }
 
     /// Of the hosts that have an element, the first to have answered.
@@ -92,6 +93,12 @@ impl Texts {
         }
     }
 
+    /// Counts just these hosts from now on.
+    pub(crate) fn set_holders<'a>(&mut self, held: impl Iterator<Item = (AgentId, &'a [u32])>) {
+        self.all.values_mut().for_each(|it| *it = Holders::default());
+        held.for_each(|(agent, elements)| self.add_holder(agent, elements));
+    }
+
     /// Works out the value that a host has sent, or else what the host must spell out.
     pub(crate) fn resolve(&mut self, terms: &Terms, sent: Sent) -> Result<Kept<Element>, Spell> {
         let unreadable = || Kept::Missing(UNREADABLE.into());
@@ -109,7 +116,7 @@ impl Texts {
                 let value = self.guess(terms, shape, &elements, &spelled)?;
                 let json = self.unsaved_json(&value);
                 let has_shape =
-                    shape == Shape::List || elements.len() == 1 && !json.starts_with('[');
+                    shape != Shape::Single || elements.len() == 1 && !json.starts_with('[');
                 (has_shape && value::check(&json) == check).then_some(value).ok_or(Spell::All)
             }
             Sent::Nothing | Sent::Text(_) => Ok(unreadable()),

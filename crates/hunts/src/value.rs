@@ -41,6 +41,8 @@ pub enum Shape {
     List,
     /// Any other value is its own one element.
     Single,
+    /// The host knows only these items. Its JSON lacks the closing bracket.
+    PartOfAList,
 }
 
 impl Sent {
@@ -64,6 +66,7 @@ impl Shape {
         match self {
             Self::List => ["[", &joined, "]"].concat(),
             Self::Single => joined,
+            Self::PartOfAList => ["[", &joined].concat(),
         }
     }
 }
@@ -73,8 +76,14 @@ pub fn split(json: &str) -> Option<(Shape, Vec<&str>)> {
     if !json.starts_with('[') {
         return Some((Shape::Single, vec![json]));
     }
-    let elements: Vec<&RawValue> = serde_json::from_str(json).ok()?;
-    Some((Shape::List, elements.into_iter().map(RawValue::get).collect()))
+    let (mut rest, mut elements) = (&json[1..], Vec::new());
+    while !matches!(rest, "" | "]") {
+        let next = if elements.is_empty() { rest } else { rest.strip_prefix(',')? };
+        let mut reader = serde_json::Deserializer::from_str(next).into_iter::<&RawValue>();
+        elements.push(reader.next()?.ok()?.get());
+        rest = &next[reader.byte_offset()..];
+    }
+    Some((if rest.is_empty() { Shape::PartOfAList } else { Shape::List }, elements))
 }
 
 pub fn short(terms: &Terms, element: &str) -> Short {

@@ -173,12 +173,17 @@ async fn serve<L: Link>(
     let trust = Trust::start(core.ledger(), &core.config);
     let (sweeper, pipeline) =
         core.start_asking(standing.clone(), handover.clone(), admission.clone(), trust.clone());
-    let webhooks =
-        core.start_monitors(standing, handover, (&sweeper, pipeline.clone()), outbound, last_copy);
+    let webhooks = core.start_monitors(
+        standing.clone(),
+        handover,
+        (&sweeper, pipeline.clone()),
+        outbound,
+        last_copy,
+    );
     let content = Content::start(core.ledger(), core.fleet(), core.overlay());
     let keepsakes = Keepsakes::start(core.ledger(), core.fleet(), presence.expired.clone());
     tokio::spawn(milestones::follow(core.ledger(), keepsakes.clone()));
-    let hunts = Shelf::start(core.ledger(), core.fleet(), leases.clone());
+    let hunts = Shelf::start(&standing);
     let hunting = Lead {
         shelf: hunts.clone(),
         overlay: core.overlay(),

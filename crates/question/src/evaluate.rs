@@ -86,6 +86,12 @@ pub trait Scope<'a>: Copy {
     fn gaps(self) -> Option<&'a Gaps<'a>> {
         None
     }
+
+    /// Whether this loop leaves out an item that it has failed on, and goes on.
+    #[inline(always)]
+    fn leaves_out(self, _: &Loop) -> bool {
+        false
+    }
 }
 
 /// A host's facts and its lists.
@@ -321,9 +327,13 @@ impl<'a, S: Scope<'a>> Evaluation<'a, S> {
                 let results = self.meter.allocate(range.len(), Value::Null)?;
                 let mut length = 0;
                 for item in range.items() {
-                    if self.selects(body, item)? {
-                        results[length] = self.value(result)?;
-                        length += 1;
+                    let selected = self.selects(body, item);
+                    match selected.and_then(|it| it.then(|| self.value(result)).transpose()) {
+                        Ok(None) => {}
+                        Ok(Some(value)) => (results[length], length) = (value, length + 1),
+                        Err(Failure::OverBudget) => return Err(Failure::OverBudget),
+                        Err(_) if self.scope.leaves_out(body) => {}
+                        Err(failure) => return Err(failure),
                     }
                 }
                 Ok(Value::List(List::Built(&results[..length])))

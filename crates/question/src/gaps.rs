@@ -13,7 +13,7 @@ use crate::installed::Choices;
 use crate::meter::Meter;
 use crate::operators::Operator;
 use crate::packed::PackedMap;
-use crate::plan::{Goal, Node};
+use crate::plan::{Goal, Loop, Node};
 use crate::signature_sources::{Sought, Source};
 use crate::value::{List, Map, Value};
 
@@ -254,5 +254,9 @@ impl<'a, S: Scope<'a>> Scope<'a> for WithGaps<'a, S> {
 
     fn gaps(self) -> Option<&'a Gaps<'a>> {
         Some(self.1)
+    }
+
+    fn leaves_out(self, body: &Loop) -> bool {
+        self.0.leaves_out(body)
     }
 }

@@ -32,6 +32,7 @@ mod installed;
 mod json;
 mod keys;
 mod kind;
+mod known_part;
 mod labels;
 mod library;
 mod lint;

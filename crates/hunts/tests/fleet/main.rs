@@ -1,3 +1,4 @@
+mod following;
 mod world;
 
 use std::cell::RefMut;
@@ -189,14 +190,14 @@ fn a_stolen_agent_changes_only_its_own_answer_and_gives_only_one() {
         &json!(noise(70_000, 0)).to_string(),
     ];
     for (host, lie) in (0..).zip(lies) {
-        assert_eq!(world.results(0).take(AgentId(host), text(lie)), Taken::Done);
-        world.results(0).take(AgentId(host), text(r#"["skimmer"]"#));
+        assert_eq!(world.results(0).take(AgentId(host), text(lie), <_>::default()), Taken::Done);
+        world.results(0).take(AgentId(host), text(r#"["skimmer"]"#), <_>::default());
     }
     world.save();
-    world.results(0).take(AgentId(0), text(r#"["skimmer"]"#));
+    world.results(0).take(AgentId(0), text(r#"["skimmer"]"#), <_>::default());
     let forged = json!({"Hashed": {"shape": "List", "elements": [], "spelled": [], "check": "00".repeat(16)}});
     let forged = Outcome::Match(serde_json::from_value(forged).unwrap(), None);
-    assert_eq!(world.results(0).take(AgentId(5), forged), Taken::Again(Spell::All));
+    assert_eq!(world.results(0).take(AgentId(5), forged, <_>::default()), Taken::Again(Spell::All));
     world.run(LONG);
     assert!((5..30).all(|host| world.values(0)[&host] == Some(programs(host))));
     let results = world.results(0);
@@ -244,7 +245,7 @@ fn a_stolen_agent_cannot_fill_the_ledger_with_reasons_for_waiting() {
     let mut world = World::new([json!({})], 0);
     world.start("true", None);
     for wait in [Wait::List, Wait::Scan].repeat(50) {
-        world.results(0).take(AgentId(0), Outcome::Waiting(wait));
+        world.results(0).take(AgentId(0), Outcome::Waiting(wait), <_>::default());
         world.save();
     }
     assert!(world.batches[0].len() < 10);
@@ -266,7 +267,7 @@ fn no_change_to_a_reply_of_hashes_gives_another_value() {
         let mut changed = honest.clone();
         changed[bit / 8] ^= 1 << (bit % 8);
         for answer in Reply::unpack(&changed).unwrap_or_default().answers {
-            world.results(0).take(AgentId(1 + bit as u32), answer.outcome);
+            world.results(0).take(AgentId(1 + bit as u32), answer.outcome, <_>::default());
         }
     }
     world.save();

@@ -91,7 +91,11 @@ impl World {
             Terms { nonce, started_s: 0, expression, select, since_s: Some(60), lists: Vec::new() };
         let packed = terms.pack(&terms.tags(&Definitions::default())).unwrap();
         let hosts = (0..self.agents.len() as u32).collect();
-        self.hunts.all.push((terms.id(), packed, Results::new(terms, hosts).into()));
+        self.hunts.all.push((
+            terms.id(),
+            packed,
+            Results::new(terms, <_>::default(), hosts).into(),
+        ));
         self.batches.push(Vec::new());
         self.collector.hurry(self.now);
         self.collector.start_slowly(self.now);
@@ -186,6 +190,10 @@ impl Book for Hunts {
     }
 
     fn take(&self, agent: AgentId, _: u32, Answer { hunt, outcome }: Answer) -> Taken {
-        self.all.iter().find(|it| it.0 == hunt).unwrap().2.borrow_mut().take(agent, outcome)
+        self.all.iter().find(|it| it.0 == hunt).unwrap().2.borrow_mut().take(
+            agent,
+            outcome,
+            <_>::default(),
+        )
     }
 }

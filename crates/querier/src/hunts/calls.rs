@@ -48,12 +48,15 @@ pub async fn take(
 
     let now_s = now_s(&shelf.ledger);
     let reply = move || {
-        let pending = hunts.iter().filter(|it| it.results().pending.contains(agent.0));
-        let (waiting, new): (Vec<_>, Vec<_>) =
-            pending.partition(|it| it.results().waiting.contains_key(&agent));
+        let followed = hunts.iter().filter(|it| it.results().follows(agent));
+        let (new, waiting): (Vec<_>, Vec<_>) = followed.partition(|it| {
+            let results = it.results();
+            results.pending.contains(agent.0) && !results.waiting.contains_key(&agent)
+        });
+        waiting.iter().filter(|_| is_first).for_each(|it| it.results().end_rest(agent));
         let due = new.iter().chain(waiting.iter().filter(|_| is_first)).filter(|_| is_saved);
         let asks = due.filter_map(|it| it.ask(agent, now_s, Spell::All)).take(ASKS_PER_CALL);
-        let others = hunts.iter().map(|it| it.results().waiting.len() as u32).max().unwrap_or(0);
+        let others = hunts.iter().map(|it| it.results().asked_again() as u32).max().unwrap_or(0);
         let again_in_s = AGAIN_IN_S.max(others / Summons::CALLS_PER_S);
         HuntAsks {
             asks: hex::encode(Ask::pack_all(&Vec::from_iter(asks))),

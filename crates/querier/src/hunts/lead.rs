@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use rand::seq::IteratorRandom;
 use tallyproof_api::hosts::HostState;
 use tallyproof_api::hunts::{ClosedBecause, WaitFor};
-use tallyproof_hunts::{Debtor, Hosts, HuntId, Outcome, Results, Summons};
+use tallyproof_hunts::{Debtor, Hosts, HuntId, Results, Summons};
 use tallyproof_ledger::{Change, Scan};
 use tallyproof_protocol::{PathState, Prompt, Querier, Topology};
 use tallyproof_registry::{AgentId, QuerierId};
@@ -43,7 +43,7 @@ const ADDRESSES_AT_ONCE: usize = 16_384;
 /// A webhook that keeps failing is given up this long after its hunt has closed.
 const TELL_FOR_S: i64 = 86_400;
 
-const LEFT: &str = "the host was revoked, or was enrolled again, before it answered";
+const LEFT: &str = "the host was revoked, or was enrolled again, before its last answer";
 
 pub struct Lead {
     pub shelf: Arc<Shelf>,
@@ -123,7 +123,11 @@ impl Lead {
             let hunts = open.iter().map(|it| Arc::clone(&it.1)).collect();
             reign.awaited = Some(Arc::new(self.survey(reign, hunts).await?));
         }
+        let mut doubted = None;
         for (definition, hunt) in open {
+            let (shelf, own) = (Arc::clone(&self.shelf), Arc::clone(&hunt));
+            let doubted = Arc::clone(doubted.get_or_insert_with(|| Arc::new(self.shelf.doubted())));
+            run_blocking(move || shelf.change(&own, |it| it.doubt(&doubted))).await;
             let awaited =
                 reign.awaited.clone().filter(|_| definition.wait_for == WaitFor::RunningHosts);
             let is_overdue = definition.is_overdue(ledger);
@@ -159,7 +163,8 @@ impl Lead {
         }
         let start = || Asking::start(Arc::clone(&self.shelf), Arc::clone(&self.overlay));
         let (asking, newest) = (reign.asking.take().map_or_else(start, Ok)?, hunts[0].id);
-        let unreached = reign.asking.insert(asking).set(Work { hunts, debtors, topology }).await;
+        let unreached =
+            reign.asking.insert(asking).set(Work { hunts: hunts.clone(), debtors, topology }).await;
         let age = reign.news_at.map_or(Duration::ZERO, |it| it.elapsed());
         // A host that one sweep has missed may still hear the next summons.
         let given_up =
@@ -169,7 +174,14 @@ impl Lead {
         if wanted.len() > Summons::MAX_NAMED as u64 && reign.pathless.is_none() {
             reign.pathless = Some(self.count_pathless(snapshot).await);
         }
-        self.summon(reign, wanted, newest);
+        for agent in self.summon(reign, wanted, newest) {
+            // It may call another querier, and have nothing new to save.
+            let host = self.shelf.standing(agent);
+            let answered = hunts.iter().map(|it| it.results());
+            answered
+                .filter(|it| !it.pending.contains(agent.0))
+                .for_each(|mut it| it.rest(agent, host));
+        }
         Ok(running.all - given_up)
     }
 
@@ -192,17 +204,18 @@ impl Lead {
         pathless
     }
 
-    fn summon(&self, reign: &mut Reign, wanted: Hosts, newest: HuntId) {
+    /// Returns the hosts that it has named.
+    fn summon(&self, reign: &mut Reign, wanted: Hosts, newest: HuntId) -> Vec<AgentId> {
         let is_due = reign.summoned.as_ref().is_none_or(|(at, before)| {
             at.elapsed() >= if wanted.is_subset(before) { SUMMON_EVERY.1 } else { SUMMON_EVERY.0 }
         });
         if wanted.is_empty() || !is_due {
-            return;
+            return Vec::new();
         }
         let named = wanted.iter().map(AgentId).sample(&mut rand::rng(), Summons::MAX_NAMED);
         let age = reign.called_all_at.map_or(Duration::ZERO, |it| it.elapsed());
         let callers = (wanted.len() as u32, reign.pathless.unwrap_or(0));
-        let summons = Summons::new(self.querier, named, callers, (newest, age));
+        let summons = Summons::new(self.querier, named.clone(), callers, (newest, age));
         reign.called_all_at = reign.called_all_at.or(summons.calls_all().then(Instant::now));
         let (pipeline, received) = (Arc::clone(&self.pipeline), Instant::now());
         reign.summoned = Some((received, wanted));
@@ -216,6 +229,7 @@ impl Lead {
             deadline: received + REPLY_WITHIN,
         };
         tokio::spawn(async move { pipeline.collect(&request).await.map(drop) });
+        named
     }
 
     /// What a hunt needs whether it is open or not.
@@ -279,7 +293,7 @@ fn why_close(
     is_overdue: bool,
     awaited: Option<&Hosts>,
 ) -> Option<ClosedBecause> {
-    if results.pending.is_empty() {
+    if results.is_done() {
         Some(ClosedBecause::AllAnswered)
     } else if awaited.is_some_and(|it| it.is_disjoint(&results.pending)) && !results.has_unsaved() {
         Some(ClosedBecause::RunningHostsAnswered)
@@ -296,7 +310,8 @@ fn running(
     snapshot: &Snapshot,
 ) -> Running {
     let mut running = Running::default();
-    for agent in hunts.iter().fold(Hosts::new(), |all, it| all | &it.results().pending) {
+    let now_s = now_s(&shelf.ledger);
+    for agent in hunts.iter().fold(Hosts::new(), |all, it| all | it.results().wake(now_s)) {
         let Some(entry) = topology.registry.agents.get(agent as usize) else { continue };
         match snapshot.state(AgentId(agent), entry) {
             HostState::On => _ = running.on.insert(agent),
@@ -305,7 +320,7 @@ fn running(
             HostState::SwitchedOff | HostState::Away | HostState::Dormant => continue,
             HostState::Expired | HostState::Revoked => {
                 for hunt in hunts {
-                    shelf.settle(hunt, AgentId(agent), Outcome::Failed(LEFT.into()));
+                    shelf.change(hunt, |it| it.give_up_on(AgentId(agent), LEFT));
                 }
                 continue;
             }

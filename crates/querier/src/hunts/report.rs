@@ -10,7 +10,7 @@ use tallyproof_api::hunts::{
     CauseCount, Hunt, HuntCounts, HuntMoment, HuntState, HuntSummary, HuntValue, HuntValues,
     HuntedState, Pending, PendingCount,
 };
-use tallyproof_hunts::{Counts, Hosts, Results, Wait};
+use tallyproof_hunts::{Counts, Hosts, Results, Settle, Wait};
 use tallyproof_question::Question;
 use tallyproof_registry::{AgentId, Registry};
 use tallyproof_sketch::values::{HOSTS_PER_VALUE, HostValue, Page, Paging, ValueCount};
@@ -25,6 +25,7 @@ use crate::tables;
 /// A host that has been running for this long should have answered.
 const ANSWERS_WITHIN_S: i64 = 30;
 const MAX_MOMENTS: usize = 200;
+const DAY_S: i64 = 86_400;
 
 /// The hosts, as they stand now.
 pub struct FleetNow {
@@ -40,6 +41,7 @@ impl FleetNow {
                 Some(Wait::Scan) => Pending::Scan,
                 Some(Wait::Facts) => Pending::Facts,
                 Some(Wait::Leave) => Pending::Leave,
+                Some(Wait::Settling) => Pending::Settling,
                 None => Pending::Running,
             },
             HostState::SwitchedOff => Pending::SwitchedOff,
@@ -59,7 +61,7 @@ impl FleetNow {
 }
 
 pub fn summary(hunt: &Definition, counts: Counts) -> HuntSummary {
-    let Definition { name, terms, wait_for, started_by, closed, .. } = hunt.clone();
+    let Definition { name, terms, wait_for, patience, started_by, closed, .. } = hunt.clone();
     HuntSummary {
         name,
         state: if closed.is_some() { HuntState::Closed } else { HuntState::Open },
@@ -68,6 +70,8 @@ pub fn summary(hunt: &Definition, counts: Counts) -> HuntSummary {
         select: terms.select,
         since_s: terms.since_s,
         wait_for,
+        settle_s: if let Settle::After(seconds) = patience.settle { Some(seconds) } else { None },
+        until_no: patience.until_no,
         started_by,
         started_at: time(terms.started_s),
         ends_at: time(hunt.ends_s()),
@@ -76,17 +80,22 @@ pub fn summary(hunt: &Definition, counts: Counts) -> HuntSummary {
 }
 
 pub fn describe(
-    Shelf { ledger, leases, .. }: &Shelf,
+    shelf @ Shelf { ledger, leases, .. }: &Shelf,
     hunt: &Definition,
     loaded: &Loaded,
     fleet: &FleetNow,
 ) -> Result<Hunt, Refusal> {
-    let results = loaded.results();
+    let (doubted, results) = (shelf.doubted(), loaded.results());
     let (summary, progress, owing) =
         (summary(hunt, results.counts()), progress(&results), fleet.pending(&results));
     let [failures, without_value] =
-        [&results.failures, &results.without_value].map(|it| causes(it, &fleet.registry));
-    let [values, signed] = [results.texts.count(), results.signed].map(|it| it as u64);
+        [(&results.failures, &results.failed), (&results.without_value, &results.matched)]
+            .map(|(all, among)| causes(all, among, &fleet.registry));
+    let [values, signed] = [results.texts.counts().count(), results.signed].map(|it| it as u64);
+    let [partial, cleared] =
+        [HuntedState::Partial, HuntedState::Cleared].map(|it| hosts_in(&results, it).len());
+    let (doubted, unsettled) = (doubted & &results.not_matched, results.unsettled.clone());
+    let days = days(&results, hunt.closed.as_ref().map_or(now_s(ledger), |it| it.at.as_second()));
     drop(results);
 
     let (mut pending, mut overdue) = (BTreeMap::new(), 0);
@@ -94,7 +103,8 @@ pub fn describe(
     for (agent, why) in owing {
         *pending.entry(why).or_insert(0) += 1;
         let since_s = || leases.latest(agent).map_or(0, |it| it.at_s).max(hunt.terms.started_s);
-        overdue += u64::from(why.is_running() && hunt.closed.is_none() && since_s() <= long_ago_s);
+        let is_late = why.is_running() && why != Pending::Settling && hunt.closed.is_none();
+        overdue += u64::from(is_late && since_s() <= long_ago_s);
     }
     let Told { matches: told, error } =
         tables::get(ledger, tables::HUNT_WEBHOOKS, &hunt.id().to_string())?.unwrap_or_default();
@@ -115,10 +125,31 @@ pub fn describe(
         warnings
             .push(format!("The values leave out {hosts}, which may have any of them, or others."));
     }
+    if partial > 0 {
+        let hosts = plural(partial, "host");
+        warnings.push(format!("The values of {hosts} are partial: there may be more."));
+    }
+    if !doubted.is_empty() {
+        warnings.push(format!(
+            "A no came from {} that may have a copy, which may match: see `tallyproof host clones`.",
+            plural(doubted.len(), "host")
+        ));
+    }
+    let has_returned =
+        |&it: &u32| leases.latest(AgentId(it)).is_some_and(|it| it.at_s > hunt.terms.started_s);
+    if hunt.closed.is_some()
+        && let hasty @ 1.. = unsettled.iter().filter(has_returned).count()
+    {
+        warnings.push(format!(
+            "It closed soon after a no from {} that had only just started, and may match by now. \
+             A hunt with `--settle 10m` waits for that.",
+            plural(hasty as u64, "host")
+        ));
+    }
     if let Some(error) = error {
         warnings.push(format!(
             "{} of the matches are undelivered: {error}.",
-            number(matched.saturating_sub(told))
+            number((matched + cleared).saturating_sub(told))
         ));
     }
     let pending_why =
@@ -131,9 +162,12 @@ pub fn describe(
         failures,
         values,
         without_value,
+        partial,
+        cleared,
         signed,
         lists: hunt.terms.lists.clone(),
         progress,
+        days,
         warnings,
         webhook: hunt.webhook.as_ref().and_then(|it| check_url(&it.url).ok()),
         secret: None,
@@ -146,7 +180,11 @@ pub fn hosts_in(results: &Results, state: HuntedState) -> Hosts {
         HuntedState::NotMatched => results.not_matched.clone(),
         HuntedState::Failed => results.failed.clone(),
         HuntedState::Pending => results.pending.clone(),
-        HuntedState::WithoutValue => results.without_value.values().flatten().collect(),
+        HuntedState::WithoutValue => {
+            Hosts::from_iter(results.without_value.values().flatten()) & &results.matched
+        }
+        HuntedState::Partial => &results.partial & &results.matched,
+        HuntedState::Cleared => &results.ever_matched - &results.matched,
     }
 }
 
@@ -192,15 +230,25 @@ fn shown(Counts { matched, not_matched, failed, pending }: Counts) -> HuntCounts
     HuntCounts { matched, not_matched, failed, pending }
 }
 
-fn causes(all: &BTreeMap<String, Hosts>, registry: &Registry) -> Vec<CauseCount> {
-    let count = |(cause, hosts): (&String, &Hosts)| CauseCount {
-        cause: cause.clone(),
-        count: hosts.len(),
-        hosts: names(hosts.iter().take(HOSTS_PER_VALUE), registry),
+fn causes(all: &BTreeMap<String, Hosts>, among: &Hosts, registry: &Registry) -> Vec<CauseCount> {
+    let count = |(cause, hosts): (&String, &Hosts)| {
+        let hosts = Some(hosts & among).filter(|it| !it.is_empty())?;
+        let (count, hosts) = (hosts.len(), names(hosts.iter().take(HOSTS_PER_VALUE), registry));
+        Some(CauseCount { cause: cause.clone(), count, hosts })
     };
-    let mut causes = Vec::from_iter(all.iter().map(count));
+    let mut causes = Vec::from_iter(all.iter().filter_map(count));
     causes.sort_by_key(|it| Reverse(it.count));
     causes
+}
+
+fn days(results: &Results, until_s: i64) -> Vec<HuntMoment> {
+    let start = Counts { pending: shown(results.counts()).hosts(), ..Counts::default() };
+    let day = |day: i64| {
+        let batches = results.history.partition_point(|it| it.0 / DAY_S <= day);
+        let counts = results.history[..batches].last().map_or(start, |it| it.1);
+        HuntMoment { at: time(day * DAY_S), counts: shown(counts) }
+    };
+    (results.terms.started_s / DAY_S..=until_s / DAY_S).map(day).collect()
 }
 
 fn progress(results: &Results) -> Vec<HuntMoment> {

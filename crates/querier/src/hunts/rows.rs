@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::Deserialize;
 use serde_json::Value;
 use serde_json::value::RawValue;
-use tallyproof_hunts::{Kept, Match, Proof, Results, Row};
+use tallyproof_hunts::{Kept, Match, Proof, Results, Row, Shape};
 use tallyproof_ledger::Ledger;
 use tallyproof_question::SEEN;
 use tallyproof_registry::Registry;
@@ -21,7 +21,7 @@ use crate::refusal::Refusal;
 pub struct WhichRows {
     /// Only the matches that have this element, given as JSON.
     pub value: Option<String>,
-    /// Leave out this many of the first matches.
+    /// Leave out this many of the first matches, also counting those that are cleared.
     pub after: Option<u64>,
     /// Look at no more matches than this. Without it, at all.
     pub limit: Option<u64>,
@@ -45,7 +45,7 @@ impl Matches {
         let text =
             which.value.as_deref().map(|it| canonical(it).ok_or_else(not_json)).transpose()?;
         let element = text.map(|it| hunt.results().texts.number(&it));
-        let (start, all) = (which.after.unwrap_or(0), hunt.results().matched.len());
+        let (start, all) = (which.after.unwrap_or(0), hunt.results().ever_matched.len());
         let end = match element {
             Some(None) => 0,
             _ => all.min(start.saturating_add(which.limit.unwrap_or(all))),
@@ -69,8 +69,10 @@ impl Matches {
                 let mut batch = read_batch(&self.ledger, self.hunt.id, at)?;
                 self.batch = (batch.matches.split_off(skipped).into_iter(), batch.at_s);
             }
-            let is_wanted =
-                |it: &Match| self.element.is_none_or(|e| it.value.elements().contains(&e));
+            let is_wanted = |it: &Match| {
+                self.element.is_none_or(|e| it.value.elements().contains(&e))
+                    && self.hunt.results().matched.contains(it.agent.0)
+            };
             if let Some(found) = self.batch.0.next().filter(is_wanted) {
                 return Ok(Some((found, self.batch.1)));
             }
@@ -91,6 +93,8 @@ impl Matches {
 fn row(found: (Match, i64), results: &Results, registry: &Registry, hidden: &[String]) -> Row {
     let (Match { agent, value, signature }, at_s) = found;
     let (entry, mut json) = (&registry.agents[agent.index()], results.texts.json(&value));
+    let partial = matches!(value, Kept::Elements(Shape::PartOfAList, _));
+    json.iter_mut().filter(|_| partial).for_each(|it| it.push(']'));
     let may_hide = results.terms.selects_all_facts() && !hidden.is_empty();
     let hidden = json.as_mut().filter(|_| may_hide).map_or_else(Vec::new, |it| hide(it, hidden));
     let proof =
@@ -101,6 +105,7 @@ fn row(found: (Match, i64), results: &Results, registry: &Registry, hidden: &[St
         region: entry.region.clone(),
         answered_at: time(at_s).to_string(),
         value: json.and_then(|it| RawValue::from_string(it).ok()).unwrap_or_default(),
+        partial,
         error: if let Kept::Missing(cause) = value { Some(cause) } else { None },
         // With the signature, a short secret could be guessed.
         proof: signature.filter(|_| hidden.is_empty()).map(proof),

@@ -5,7 +5,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use tallyproof_hunts::{
-    Answer, Ask, Hosts, HuntId, Limits, Outcome, Results, SIGNED_MATCHES, Spell, Taken, Wait,
+    Answer, Ask, Hosts, HuntId, Limits, Outcome, Results, SIGNED_MATCHES, Spell, Standing, Taken,
+    Wait,
 };
 use tallyproof_ledger::{Change, Changed, Ledger, Revision, Scan};
 use tallyproof_registry::AgentId;
@@ -16,7 +17,9 @@ use super::matched;
 use super::stored::{Definition, batch_key, now_s};
 use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
+use crate::fleet::clones::Clones;
 use crate::fleet::leases::Leases;
+use crate::fleet::outsiders::Outsiders;
 use crate::fleet::registry::Fleet;
 use crate::refusal::Refusal;
 use crate::{freshness, tables};
@@ -35,11 +38,16 @@ const NEW_FOR_S: i64 = 120;
 /// A change takes no further hunt's batch once it has this much. The next then follows at once.
 const CHANGE_BYTES: usize = 256 << 10;
 const ROWS_AT_ONCE: usize = 32;
+/// A no that slips through in this time is taken back by the leader's next review.
+const DOUBTS_KEPT_FOR: Duration = Duration::from_millis(100);
 
 pub struct Shelf {
     pub ledger: Ledger,
     pub fleet: Arc<Fleet>,
     pub leases: Arc<Leases>,
+    pub outsiders: Arc<Outsiders>,
+    clones: Arc<Clones>,
+    doubted: Mutex<Option<(Instant, Hosts)>>,
     loaded: Mutex<HashMap<HuntId, Entry>>,
     /// As of a revision of their table.
     definitions: tokio::sync::Mutex<(Revision, Arc<[Definition]>)>,
@@ -111,9 +119,20 @@ impl Loaded {
 }
 
 impl Shelf {
-    pub fn start(ledger: Ledger, fleet: Arc<Fleet>, leases: Arc<Leases>) -> Arc<Self> {
-        let (loaded, definitions, unsaved, saved) = Default::default();
-        let shelf = Arc::new(Self { ledger, fleet, leases, loaded, definitions, unsaved, saved });
+    pub fn start(standing: &crate::asking::standing::Standing) -> Arc<Self> {
+        let (doubted, loaded, definitions, unsaved, saved) = Default::default();
+        let shelf = Arc::new(Self {
+            ledger: standing.ledger.clone(),
+            fleet: standing.fleet.clone(),
+            leases: standing.leases.clone(),
+            outsiders: standing.outsiders.clone(),
+            clones: standing.clones.clone(),
+            doubted,
+            loaded,
+            definitions,
+            unsaved,
+            saved,
+        });
         tokio::spawn(Arc::clone(&shelf).keep_saving());
         shelf
     }
@@ -157,12 +176,12 @@ impl Shelf {
     }
 
     fn begin(&self, definition: &Definition) -> Result<Arc<Loaded>, Refusal> {
-        let Definition { name, terms, tags, .. } = definition.clone();
+        let Definition { name, terms, tags, patience, .. } = definition.clone();
         let row = self.ledger.get(tables::HUNT_HOSTS, &terms.id().to_string())?;
         let hosts: Hosts =
             tables::unpack(&row.ok_or_else(|| Refusal::not_found("the hunt has just expired"))?)?;
         let (id, packed_terms) = (terms.id(), terms.pack(&tags).unwrap_or_default());
-        let results = Mutex::new(Results::new(terms, hosts));
+        let results = Mutex::new(Results::new(terms, patience, hosts));
         Ok(Arc::new(Loaded { id, name, packed_terms, results, read_to: Arc::default() }))
     }
 
@@ -193,22 +212,37 @@ impl Shelf {
     pub fn take(&self, hunts: &[Arc<Loaded>], agent: AgentId, run: u32, answer: Answer) -> Taken {
         let Some(hunt) = hunts.iter().find(|it| it.id == answer.hunt) else { return Taken::Done };
         let has_leave = self.leases.latest(agent).map_or(0, |it| it.run) == run;
-        self.settle(
-            hunt,
-            agent,
-            if has_leave { answer.outcome } else { Outcome::Waiting(Wait::Leave) },
-        )
+        let outcome = if has_leave { answer.outcome } else { Outcome::Waiting(Wait::Leave) };
+        let host = self.standing(agent);
+        self.change(hunt, |it| it.take(agent, outcome, host))
     }
 
-    pub fn settle(
-        &self,
-        hunt: &Loaded,
-        agent: AgentId,
-        outcome: Outcome<tallyproof_hunts::Sent>,
-    ) -> Taken {
-        let taken = hunt.results().take(agent, outcome);
-        self.unsaved.notify_one();
-        taken
+    /// Has whatever `change` leaves unsaved saved soon.
+    pub fn change<T>(&self, hunt: &Loaded, change: impl FnOnce(&mut Results) -> T) -> T {
+        let mut results = hunt.results();
+        let outcome = change(&mut results);
+        if results.has_unsaved() {
+            self.unsaved.notify_one();
+        }
+        outcome
+    }
+
+    pub fn standing(&self, agent: AgentId) -> Standing {
+        let mut doubted = self.doubted.lock().expect("nothing panics while holding the doubts");
+        doubted.take_if(|it| it.0.elapsed() >= DOUBTS_KEPT_FOR);
+        let (_, doubted) = doubted.get_or_insert_with(|| (Instant::now(), self.doubted()));
+        let now_s = now_s(&self.ledger);
+        // A host that answers while it counts as switched off is just back.
+        let on_since_s = self.leases.latest(agent).map_or(0, |it| match it.lease_s {
+            0 => it.at_s.min(now_s),
+            _ => now_s,
+        });
+        Standing { now_s, on_since_s, is_doubted: doubted.contains(agent.0) }
+    }
+
+    /// The hosts whose no cannot be believed just now.
+    pub fn doubted(&self) -> Hosts {
+        self.clones.doubts(Instant::now()).hosts().map(|it| it.0).collect()
     }
 
     /// Changes whenever this querier has saved some answers.
@@ -273,7 +307,7 @@ impl Shelf {
             let (key, batch, earlier) = {
                 let results = hunt.results();
                 let batch = results.draft(now_s, limits, |it| registry.agent_key(it));
-                (batch_key(hunt.id, results.next_batch()), batch, results.matched.len())
+                (batch_key(hunt.id, results.next_batch()), batch, results.ever_matched.len())
             };
             change = matched::log(&self.ledger, change, (&definition, &registry), &batch, earlier)?;
             let row = tables::pack(&batch);

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use tallyproof_api::hunts::{ClosedBecause, LONGEST_S, NewHunt};
+use tallyproof_api::figures::plural;
+use tallyproof_api::hunts::{ClosedBecause, LONGEST_S, NewHunt, WaitFor};
 use tallyproof_api::period;
 use tallyproof_api::token::{Role, Token};
-use tallyproof_hunts::{Hosts, Terms};
+use tallyproof_hunts::{Hosts, Patience, Settle, Terms};
 use tallyproof_ledger::{Changed, Ledger};
 use tallyproof_protocol::Prompt;
 use tallyproof_protocol::wire::Definitions;
@@ -35,7 +36,7 @@ const NEWEST_WITHIN: Duration = Duration::from_secs(1);
 
 /// Returns the hunt, which the same request may have started before.
 pub async fn start(
-    Shelf { ledger, fleet, .. }: &Shelf,
+    Shelf { ledger, fleet, outsiders, .. }: &Shelf,
     (overlay, console_url): (&Overlay, &str),
     token: &Token,
     (name, new): (&str, NewHunt),
@@ -43,12 +44,12 @@ pub async fn start(
     if !(1..=LONGEST_S).contains(&new.for_s) {
         return Err(Refusal::bad_request("a hunt may stay open for between a second and 30 days"));
     }
-    let webhook = webhook(token, &new)?;
+    let (webhook, patience) = (webhook(token, &new)?, patience(&new)?);
     ledger.sync(ledger_deadline()).await?;
     if let Some(earlier) = Definition::named(ledger, name)? {
         return if_same(earlier, &new);
     }
-    let (terms, warnings) = terms(ledger, token, &new).await?;
+    let (terms, mut warnings) = terms(ledger, token, &new).await?;
     let status = ledger.saving_status();
     if !status.ready {
         return Err(Refusal::not_ready(status.reason));
@@ -57,6 +58,12 @@ pub async fn start(
     if Mark::read(ledger)?.is_some() {
         return Err(Refusal::unavailable(
             "a restore is unfinished, so the hunt could lack hosts: see `tallyproof restore status`",
+        ));
+    }
+    if let outside @ 1.. = outsiders.refresh().await?.turned_away().len() {
+        warnings.push(format!(
+            "It leaves out {} that had called and that the registry lacked. `tallyproof status` names them.",
+            plural(outside as u64, "machine")
         ));
     }
     let newest = async { fleet.await_in_force(fleet.current().await.version).await };
@@ -72,6 +79,7 @@ pub async fn start(
         tags: Vec::new(),
         for_s: new.for_s,
         wait_for: new.wait_for,
+        patience,
         started_by: token.name.clone(),
         webhook,
         url: format!("{console_url}/#/hunts?name={name}"),
@@ -175,6 +183,23 @@ async fn terms(
     Ok((terms, warnings))
 }
 
+fn patience(&NewHunt { wait_for, settle_s, until_no, .. }: &NewHunt) -> Result<Patience, Refusal> {
+    let settle = match (wait_for, settle_s) {
+        (WaitFor::RunningHosts, None) if !until_no => Settle::Never,
+        (WaitFor::RunningHosts, _) => {
+            return Err(Refusal::bad_request("a stack takes neither `settle_s` nor `until_no`"));
+        }
+        (WaitFor::AllHosts, None) => Settle::WhileOpen,
+        (WaitFor::AllHosts, Some(seconds)) if (1..=LONGEST_S).contains(&seconds) => {
+            Settle::After(seconds)
+        }
+        (WaitFor::AllHosts, Some(_)) => {
+            return Err(Refusal::bad_request("a host may settle for between a second and 30 days"));
+        }
+    };
+    Ok(Patience { settle, until_no })
+}
+
 fn webhook(token: &Token, new: &NewHunt) -> Result<Option<Webhook>, Refusal> {
     let NewHunt { webhook, format, secret, headers, .. } = new.clone();
     let Some(url) = webhook else {
@@ -195,6 +220,7 @@ fn if_same(earlier: Definition, new: &NewHunt) -> Result<Definition, Refusal> {
     let Definition { name, terms, for_s, wait_for, webhook, .. } = &earlier;
     let is_same = (&terms.expression, &terms.select, terms.since_s, *for_s, *wait_for)
         == (&new.expression, &new.select, new.since_s, new.for_s, new.wait_for)
+        && earlier.patience == patience(new)?
         && webhook.as_ref().map(|it| (&it.url, it.format as u8, &it.headers))
             == new.webhook.as_ref().map(|url| (url, new.format as u8, &new.headers))
         && new.secret.iter().zip(webhook).all(|(secret, it)| *secret == it.secret);

@@ -3,7 +3,7 @@
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use tallyproof_api::hunts::{ClosedBecause, Closing, WaitFor};
-use tallyproof_hunts::{Batch, Counts, HuntId, Tags, Terms};
+use tallyproof_hunts::{Batch, Counts, HuntId, Patience, Tags, Terms};
 use tallyproof_ledger::{Change, Changed, Ledger, Revision, Row, Scan};
 
 use crate::deadlines::ledger_deadline;
@@ -20,6 +20,7 @@ pub struct Definition {
     pub tags: Tags,
     pub for_s: u32,
     pub wait_for: WaitFor,
+    pub patience: Patience,
     pub started_by: String,
     pub webhook: Option<Webhook>,
     /// Its page in the console, so that a call to the webhook is the same whichever querier makes it.
@@ -81,7 +82,13 @@ impl Definition {
     }
 
     /// Adds this row to a change, which fails if the row has changed since it was read.
-    pub fn write(&self, change: Change) -> Change {
+    pub fn write(&self, mut change: Change) -> Change {
+        if self.wait_for == WaitFor::AllHosts && self.final_counts.is_none() {
+            change = match self.closed {
+                None => change.put(tables::OPEN_HUNTS, &self.name, ""),
+                Some(_) => change.delete(tables::OPEN_HUNTS, &self.name),
+            };
+        }
         change.expect(tables::HUNTS, &self.name, self.revision).put(
             tables::HUNTS,
             &self.name,

@@ -51,7 +51,8 @@ async fn attempt(
     let row = ledger.get(tables::HUNT_WEBHOOKS, &key)?;
     let Told { matches: told, .. } =
         row.as_ref().map(tables::decode).transpose()?.unwrap_or_default();
-    let is_all_told = hunt.final_counts.is_some_and(|it| it.matched <= told);
+    let is_all_told =
+        hunt.final_counts.is_some_and(|it| it.matched <= told && !hunt.patience.until_no);
     let Some(webhook) = hunt.webhook.as_ref().filter(|_| !is_all_told) else { return Ok(None) };
     let find = move |it: &Results| it.batch_with_match(told);
     let Some((batch, skipped)) = shelf.load(hunt).await?.read(find).await else { return Ok(None) };

@@ -144,7 +144,9 @@ tables! {
     /// An empty row for each version of a list that hosts must keep for an open hunt, by its digest and the hunt.
     LIST_HOLDS = "list-holds", Lost, WithItsChange;
     /// Each hunt's definition, by its name. See [`crate::hunts::stored`].
-    HUNTS = "hunts", Named("hunt"), WithItsChange;
+    HUNTS = "hunts", Lost, WithItsChange;
+    /// An empty row for each open hunt that waits for hosts to return, by its name.
+    OPEN_HUNTS = "open-hunts", Named("hunt"), WithItsChange;
     /// The hosts that were in its scope when it started, packed, by its ID.
     HUNT_HOSTS = "hunt-hosts", Lost, WithItsChange;
     /// Its answers, packed, by its ID and their number. No number is left out, and no row changes.

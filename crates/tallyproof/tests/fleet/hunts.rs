@@ -64,7 +64,7 @@ fn a_stack_finds_the_rare_value_and_a_hunt_the_host_that_was_off() {
 
     rig.run(&["hunt", "export", "skimmer", "-o", "rows.csv"]);
     assert_eq!(
-        fs::read_to_string(rig.path("rows.csv")).unwrap().matches(",true,,\"'=cmd").count(),
+        fs::read_to_string(rig.path("rows.csv")).unwrap().matches(",true,false,,\"'=cmd").count(),
         2
     );
     let rows = rig.run(&["hunt", "export", "skimmer", "--fleet", "fleet.json"]);

@@ -43,7 +43,7 @@ pub const MAX_CALL_BYTES: usize = 2 * MAX_REPLY_BYTES + 1024;
 const NAME: &str = "a hunt's name";
 /// Rows are streamed in chunks of about this size, since a whole fleet's may be gigabytes.
 const CHUNK_BYTES: usize = 256 << 10;
-const COLUMNS: &str = "host,store,region,answered_at,signed,error,value\r\n";
+const COLUMNS: &str = "host,store,region,answered_at,signed,partial,error,value\r\n";
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -274,7 +274,8 @@ pub async fn values(
 /// Export a hunt's matches
 ///
 /// One row for each, in the order of saving, with `host`, `store`, `region`, `answered_at` and
-/// `value`, and an `error` if it has no value. The first 512 have a `proof`, for `tallyproof verify`.
+/// `value`, `partial` if that list may lack items, and an `error` if it has no value.
+/// The first 512 have a `proof`, for `tallyproof verify`.
 /// Needs the right to any sensitive fact that `select` reads.
 #[utoipa::path(get, path = "/v1/hunts/{name}/rows", tag = "hunts", operation_id = "hunt_rows",
     params(("name" = String, Path), WhichFormat, WhichRows),
@@ -327,10 +328,11 @@ impl RowFormat {
             to.push(b'\n');
             return Ok(());
         }
-        let Row { host, store, region, answered_at, value, error, proof, .. } = row;
+        let Row { host, store, region, answered_at, value, partial, error, proof, .. } = row;
         let text = serde_json::from_str(value.get()).unwrap_or_else(|_| value.get().to_string());
         let (signed, error) = (proof.is_some().to_string(), error.clone().unwrap_or_default());
-        let cells = [host, store, region, answered_at, &signed, &error, &text];
+        let cells =
+            [host, store, region, answered_at, &signed, &partial.to_string(), &error, &text];
         let mut csv = csv::WriterBuilder::new().terminator(csv::Terminator::CRLF).from_writer(to);
         csv.write_record(cells.map(|it| not_formula(it)))?;
         csv.flush()

@@ -2,7 +2,9 @@
 
 use jiff::Timestamp;
 use tallyproof_api::figures::{number, plural};
-use tallyproof_api::hunts::{CauseCount, Hunt, HuntCounts, HuntPage, HuntSummary, HuntValues};
+use tallyproof_api::hunts::{
+    CauseCount, Hunt, HuntCounts, HuntMoment, HuntPage, HuntSummary, HuntValues,
+};
 use tallyproof_api::period;
 
 use crate::analyst::terminal::{
@@ -42,6 +44,7 @@ pub fn hunt(hunt: &Hunt) -> Vec<String> {
     about.push(format!("where  {expression}"));
     about.extend(select.iter().map(|it| format!("select {it}")));
     about.extend(since_s.map(|it| format!("since  {} before it started", period::as_typed(it))));
+    about.extend(hunt.summary.settle_s.map(|it| format!("settle {}", period::as_typed(it))));
     about.extend(hunt.lists.iter().map(|it| format!("list   {}, version {}", it.name, it.version)));
     let mut lines = Vec::from_iter(about.iter().map(|it| paint(DIM, harmless(it))));
     lines.push(String::new());
@@ -60,6 +63,11 @@ pub fn hunt(hunt: &Hunt) -> Vec<String> {
     let pending = hunt.pending_why.iter().map(|it| row(it.count, format!("pending: {}", it.words)));
     let others = [causes("failed", &hunt.failures), causes("with no value", &hunt.without_value)];
     lines.extend(table(&Vec::from_iter(pending.chain(others.concat()))));
+    if hunt.summary.until_no {
+        lines.push(paint(BOLD, format!("\n{} cleared. Left to do, by day:", number(hunt.cleared))));
+        let day = |it: &HuntMoment| row(it.counts.matched, it.at.strftime("%F").to_string());
+        lines.extend(table(&Vec::from_iter(hunt.days.iter().map(day))));
+    }
     lines.extend(display::warnings(&hunt.warnings));
     lines
 }
@@ -105,6 +113,7 @@ pub fn list(HuntPage { hunts, next }: &HuntPage) -> Vec<String> {
             (PLAIN, number(pending)),
             (DIM, time(it.started_at)),
             (PLAIN, it.expression.clone()),
+            (PLAIN, it.select.clone().unwrap_or_default()),
         ]
     };
     let titles = heading([
@@ -116,6 +125,7 @@ pub fn list(HuntPage { hunts, next }: &HuntPage) -> Vec<String> {
         "PENDING",
         "STARTED",
         "WHERE",
+        "SELECT",
     ]);
     let mut lines = table(&Vec::from_iter([titles].into_iter().chain(hunts.iter().map(row))));
     lines.extend(next.map(|_| paint(DIM, "There are older ones, which a higher --limit lists.")));

@@ -8,6 +8,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, anyhow};
 use clap::{Args, Subcommand, ValueEnum};
+use serde_json::json;
 use tallyproof_api::client::{Client, Reply};
 use tallyproof_api::hunts::{self, HuntHosts, HuntedState, NewHunt, Pending};
 use tallyproof_api::monitor::Format;
@@ -19,11 +20,12 @@ pub use self::stack::{HostFacts, Stack};
 use super::terminal::{harmless, print, print_json};
 use crate::arguments::{escaped, seconds};
 
-/// Keep a question open until every host has answered it once
+/// Keep a question open until every host has answered it
 #[derive(Args)]
 #[command(after_help = r#"Examples:
   tallyproof hunt start aa27 'connections.exists(c, c.remote_address in lists.aa27)' --for 7d
   tallyproof hunt start log4j 'has(packages.log4j)' --for 30d --select packages.log4j
+  tallyproof hunt start patch 'packages.pos == "7.2"' --for 30d --until-no
   tallyproof hunt show aa27
   tallyproof hunt show aa27 --hosts pending --why switched_off
   tallyproof hunt export aa27 --output aa27.jsonl --fleet fleet.json"#)]
@@ -79,6 +81,12 @@ struct Start {
     /// How far back from now `seen` goes, such as 12h or 7d
     #[arg(long, value_name = "TIME", value_parser = seconds)]
     since: Option<u32>,
+    /// Take a returning host's no only once it has run for this long, such as 10m
+    #[arg(long, value_name = "TIME", value_parser = seconds)]
+    settle: Option<u32>,
+    /// Ask each match again until it says no, so that the hunt lists the work that is left
+    #[arg(long)]
+    until_no: bool,
     /// The URL to POST each new match to. Needs the admin role
     #[arg(long, value_name = "URL")]
     webhook: Option<String>,
@@ -103,7 +111,7 @@ struct Show {
     /// Print only the names of the hosts that are pending for this reason
     #[arg(long, value_name = "REASON")]
     why: Option<Pending>,
-    /// Print only the names of the hosts that have this value. It is text, unless it is JSON
+    /// Print only the names of the hosts that have this value. It is text, or else JSON
     #[arg(long, conflicts_with = "why", allow_hyphen_values = true)]
     value: Option<String>,
     #[command(flatten)]
@@ -153,23 +161,20 @@ impl Hunt {
 
 impl Start {
     fn run(self, client: &Client, json: bool) -> Result<()> {
-        let Self { name, expression, open_for, select, since, webhook, format, secret, header } =
-            self;
-        let (secret, headers) =
-            (secret.filter(|_| webhook.is_some()), super::monitor::headers(&header)?);
-        let (for_s, since_s, wait_for) = (open_for, since, <_>::default());
         let new = NewHunt {
-            expression,
-            for_s,
-            select,
-            since_s,
-            wait_for,
-            webhook,
-            format,
-            secret,
-            headers,
+            expression: self.expression,
+            for_s: self.open_for,
+            select: self.select,
+            since_s: self.since,
+            wait_for: <_>::default(),
+            settle_s: self.settle,
+            until_no: self.until_no,
+            secret: self.secret.filter(|_| self.webhook.is_some()),
+            webhook: self.webhook,
+            format: self.format,
+            headers: super::monitor::headers(&self.header)?,
         };
-        let reply = start(client, &name, &new)?;
+        let reply = start(client, &self.name, &new)?;
         if json {
             return Ok(print_json(&reply.body)?);
         }
@@ -190,15 +195,19 @@ impl Show {
                 show(client, &reply.json()?, &values)
             };
         };
-        let as_json = |text: String| match serde_json::from_str::<serde::de::IgnoredAny>(&text) {
-            Ok(_) => text,
-            Err(_) => serde_json::json!(text).to_string(),
-        };
         let why = why.map(|it| format!("&why={}", word(it))).unwrap_or_default();
-        let value = value.map(|it| format!("&value={}", escaped(&as_json(it)))).unwrap_or_default();
-        let reply = client
-            .get(&format!("{}/hosts?state={}{why}{value}", path(&name), word(state)))?
-            .success()?;
+        let get = |value: Option<&str>| {
+            let value = value.map(|it| format!("&value={}", escaped(it))).unwrap_or_default();
+            client.get(&format!("{}/hosts?state={}{why}{value}", path(&name), word(state)))
+        };
+        // The table shows the text "1234" and the number 1234 alike.
+        let mut reply =
+            get(value.as_ref().map(|it| json!(it).to_string()).as_deref())?.success()?;
+        if let Some(value) = value.filter(|it| it.parse::<serde_json::Value>().is_ok())
+            && reply.json::<HuntHosts>()?.hosts.is_empty()
+        {
+            reply = get(Some(&value))?.success()?;
+        }
         match json {
             true => Ok(print_json(&reply.body)?),
             false => Ok(print(reply.json::<HuntHosts>()?.hosts.iter().map(|it| harmless(it)))?),

@@ -1,7 +1,9 @@
 //! One hunt's results: the sum of its saved batches, and the answers that wait to be saved.
 //!
-//! Any querier may draft the next batch. Only one draft can take that number in the ledger, and a
-//! draft has only hosts that the batches before it leave pending. So no host is counted twice.
+//! Any querier may draft the next batch. Only one draft can take that number in the ledger, and it
+//! moves each of its hosts from one state to another. So no host is counted twice.
+
+mod taking;
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -12,9 +14,10 @@ use tallyproof_registry::{AgentId, PublicKey};
 
 use crate::batch::{Batch, Kept, Match};
 use crate::messages::{Outcome, Spell, Wait};
+use crate::patience::Patience;
 use crate::terms::Terms;
-use crate::texts::{Element, Texts, shortened};
-use crate::value::{Sent, Shape};
+use crate::texts::{Element, Texts};
+use crate::value::Shape;
 
 pub const SIGNED_MATCHES: usize = 512;
 
@@ -26,8 +29,6 @@ const UNSAVED_WEIGHT: usize = 4 * BATCH_WEIGHT;
 /// With the host's name, under which a match is logged.
 const ANSWER_WEIGHT: usize = 32;
 
-/// A host's later reasons for waiting are not saved, or a stolen agent could fill the ledger with them.
-const MAX_REASONS: u8 = 8;
 /// Later causes are counted together.
 const MAX_CAUSES: usize = 50;
 const OTHER_CAUSES: &str = "other causes";
@@ -54,7 +55,7 @@ pub struct Counts {
 /// What became of an answer.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Taken {
-    /// The host owes this hunt nothing more.
+    /// The host owes this hunt nothing more for now.
     Done,
     Later,
     /// It must answer again, with more text.
@@ -64,8 +65,13 @@ pub enum Taken {
 /// The public fields show only what has been saved.
 pub struct Results {
     pub terms: Terms,
+    pub patience: Patience,
     pub matched: RoaringBitmap,
+    /// These have a row each, though some have since said no or left the fleet.
+    pub ever_matched: RoaringBitmap,
     pub not_matched: RoaringBitmap,
+    /// Those of `not_matched` that had only just started.
+    pub unsettled: RoaringBitmap,
     pub failed: RoaringBitmap,
     pub pending: RoaringBitmap,
     pub waiting: HashMap<AgentId, Wait>,
@@ -74,6 +80,8 @@ pub struct Results {
     pub failures: BTreeMap<String, RoaringBitmap>,
     /// The matches that have no value, by the cause.
     pub without_value: BTreeMap<String, RoaringBitmap>,
+    /// The matches whose lists are known only in part.
+    pub partial: RoaringBitmap,
     /// For each batch, its time and the counts after it.
     pub history: Vec<(i64, Counts)>,
     pub signed: usize,
@@ -82,8 +90,16 @@ pub struct Results {
     pub singles: usize,
     /// How many reasons each waiting host has given.
     reasons: HashMap<AgentId, u8>,
+    /// For each batch, how many rows there are after it.
+    rows: Vec<u64>,
+    /// Each match's elements, if matches can end.
+    held: Vec<(AgentId, Vec<u32>)>,
+    /// The hosts that are not to be asked again before this time. Each querier has its own.
+    rests: HashMap<AgentId, i64>,
     elements: usize,
     unsaved: BTreeMap<AgentId, Outcome<Kept<Element>>>,
+    /// Of the hosts whose no is unsaved.
+    unsaved_unsettled: RoaringBitmap,
     unsaved_weight: usize,
 }
 
@@ -108,26 +124,35 @@ impl Limits {
 }
 
 impl Results {
-    pub fn new(terms: Terms, hosts: RoaringBitmap) -> Self {
-        let (matched, not_matched, failed, waiting, texts) = Default::default();
-        let (failures, without_value, history, unsaved) = Default::default();
+    pub fn new(terms: Terms, patience: Patience, hosts: RoaringBitmap) -> Self {
+        let (matched, ever_matched, not_matched, unsettled, failed, waiting) = Default::default();
+        let (texts, failures, without_value, partial, history) = Default::default();
+        let (reasons, rows, held, rests, unsaved, unsaved_unsettled) = Default::default();
         Self {
             terms,
+            patience,
             matched,
+            ever_matched,
             not_matched,
+            unsettled,
             failed,
             pending: hosts,
             waiting,
             texts,
             failures,
             without_value,
+            partial,
             history,
             signed: 0,
             lists: 0,
             singles: 0,
-            reasons: HashMap::new(),
+            reasons,
+            rows,
+            held,
+            rests,
             elements: 0,
             unsaved,
+            unsaved_unsettled,
             unsaved_weight: 0,
         }
     }
@@ -143,12 +168,6 @@ impl Results {
         self.history.len()
     }
 
-    /// Whether the host has given no answer, not even one that has yet to be saved.
-    pub fn is_owed_by(&self, agent: AgentId) -> bool {
-        self.pending.contains(agent.0)
-            && matches!(self.unsaved.get(&agent), None | Some(Outcome::Waiting(_)))
-    }
-
     pub fn has_unsaved(&self) -> bool {
         !self.unsaved.is_empty()
     }
@@ -159,8 +178,8 @@ impl Results {
 
     /// The batch that has the match with this number, and the match's place in it. All count from 0.
     pub fn batch_with_match(&self, number: u64) -> Option<(usize, usize)> {
-        let batch = self.history.partition_point(|it| it.1.matched <= number);
-        let before = batch.checked_sub(1).map_or(0, |it| self.history[it].1.matched);
+        let batch = self.rows.partition_point(|&it| it <= number);
+        let before = batch.checked_sub(1).map_or(0, |it| self.rows[it]);
         (batch < self.history.len()).then(|| (batch, (number - before) as usize))
     }
 
@@ -170,30 +189,7 @@ impl Results {
     }
 
     pub fn drop_unsaved(&mut self) {
-        (self.unsaved, self.unsaved_weight) = Default::default();
-    }
-
-    /// Takes an answer that is known to be this host's. Only its first counts.
-    pub fn take(&mut self, agent: AgentId, outcome: Outcome<Sent>) -> Taken {
-        if !self.is_owed_by(agent) {
-            return Taken::Done;
-        }
-        let (outcome, taken) = match outcome {
-            Outcome::Waiting(it) if self.waiting.get(&agent) == Some(&it) => return Taken::Later,
-            Outcome::Waiting(_) if self.reasons.get(&agent) >= Some(&MAX_REASONS) => {
-                return Taken::Later;
-            }
-            Outcome::Waiting(it) => (Outcome::Waiting(it), Taken::Later),
-            Outcome::NoMatch => (Outcome::NoMatch, Taken::Done),
-            Outcome::Failed(cause) => (Outcome::Failed(shortened(cause)), Taken::Done),
-            Outcome::Match(sent, signature) => match self.texts.resolve(&self.terms, sent) {
-                Ok(value) => (Outcome::Match(value, signature), Taken::Done),
-                Err(spell) => return Taken::Again(spell),
-            },
-        };
-        self.unsaved_weight += weight(&outcome);
-        self.unsaved_weight -= self.unsaved.insert(agent, outcome).as_ref().map_or(0, weight);
-        taken
+        (self.unsaved, self.unsaved_unsettled, self.unsaved_weight) = Default::default();
     }
 
     /// The next batch, with some or all of the unsaved answers. They stay until it has been added, so a
@@ -216,6 +212,9 @@ impl Results {
         for (&agent, outcome) in &self.unsaved {
             match outcome {
                 Outcome::NoMatch => _ = batch.not_matched.insert(agent.0),
+                Outcome::Match(..) | Outcome::Waiting(_) if self.ever_matched.contains(agent.0) => {
+                    batch.matched_again.insert(agent.0);
+                }
                 Outcome::Failed(cause) => {
                     batch.failed.entry(cause.clone()).or_default().insert(agent.0);
                 }
@@ -237,39 +236,42 @@ impl Results {
                 break;
             }
         }
+        batch.unsettled = &batch.not_matched & &self.unsaved_unsettled;
         Batch { texts: draft.texts.into_iter().map(Into::into).collect(), ..batch }
     }
 
     /// Takes the batch that was saved as [`Self::next_batch`].
-    pub fn add(&mut self, Batch { at_s, texts, matches, not_matched, failed, waiting }: Batch) {
+    pub fn add(&mut self, batch: Batch) {
+        let Batch { at_s, texts, matches, not_matched, unsettled, matched_again, failed, waiting } =
+            batch;
         texts.into_iter().for_each(|it| self.texts.push(&self.terms, it));
-        let mut answered = RoaringBitmap::from_iter(matches.iter().map(|it| it.agent.0));
-        self.matched |= &answered;
-        for Match { agent, value, signature } in matches {
-            self.signed += usize::from(signature.is_some());
-            self.elements += value.elements().len();
-            self.texts.add_holder(agent, value.elements());
-            match value {
-                Kept::Nothing => {}
-                Kept::Missing(cause) => {
-                    _ = hosts_with(&mut self.without_value, cause).insert(agent.0)
-                }
-                Kept::Elements(Shape::List, _) => self.lists += 1,
-                Kept::Elements(Shape::Single, _) => self.singles += 1,
-            }
+        let matched = RoaringBitmap::from_iter(matches.iter().map(|it| it.agent.0)) | matched_again;
+        let answered = failed.values().fold(&matched | &not_matched, |all, it| all | it);
+        let pending = RoaringBitmap::from_iter(waiting.iter().map(|it| it.0.0));
+        let moved = &answered | &pending;
+        let has_changed_a_match = !moved.is_disjoint(&self.ever_matched);
+        for state in [&mut self.matched, &mut self.not_matched, &mut self.unsettled] {
+            *state -= &moved;
         }
+        self.pending -= &answered;
+        self.pending |= pending;
+        self.ever_matched |= &matched;
+        self.matched |= matched;
+        self.not_matched |= not_matched;
+        self.unsettled |= unsettled;
         for (cause, hosts) in failed {
             *hosts_with(&mut self.failures, cause) |= &hosts;
-            self.failed |= &hosts;
-            answered |= hosts;
+            self.failed |= hosts;
         }
-        self.not_matched |= &not_matched;
-        answered |= not_matched;
-        debug_assert!(answered.is_subset(&self.pending), "a host has answered twice");
-        self.pending -= &answered;
+        matches.into_iter().for_each(|it| self.add_value(it));
+        if has_changed_a_match {
+            let held = self.held.iter().filter(|it| self.matched.contains(it.0.0));
+            self.texts.set_holders(held.map(|it| (it.0, &it.1[..])));
+        }
         for (agent, wait) in waiting {
             self.waiting.insert(agent, wait);
-            *self.reasons.entry(agent).or_default() += 1;
+            let reasons = self.reasons.entry(agent).or_default();
+            *reasons = reasons.saturating_add(1);
             if self.unsaved.get(&agent) == Some(&Outcome::Waiting(wait)) {
                 self.forget(agent);
             }
@@ -279,10 +281,33 @@ impl Results {
             self.reasons.remove(&agent);
             self.forget(agent);
         }
+        self.rows.push(self.ever_matched.len());
         self.history.push((at_s, self.counts()));
     }
 
+    fn add_value(&mut self, Match { agent, value, signature }: Match) {
+        self.signed += usize::from(signature.is_some());
+        self.elements += value.elements().len();
+        self.texts.add_holder(agent, value.elements());
+        match value {
+            Kept::Nothing => {}
+            Kept::Missing(cause) => _ = hosts_with(&mut self.without_value, cause).insert(agent.0),
+            Kept::Elements(shape, elements) => {
+                *if shape == Shape::Single { &mut self.singles } else { &mut self.lists } += 1;
+                self.partial.extend((shape == Shape::PartOfAList).then_some(agent.0));
+                self.held.extend(self.patience.until_no.then_some((agent, elements)));
+            }
+        }
+    }
+
+    fn save_later(&mut self, agent: AgentId, outcome: Outcome<Kept<Element>>) {
+        self.forget(agent);
+        self.unsaved_weight += weight(&outcome);
+        self.unsaved.insert(agent, outcome);
+    }
+
     fn forget(&mut self, agent: AgentId) {
+        self.unsaved_unsettled.remove(agent.0);
         self.unsaved_weight -= self.unsaved.remove(&agent).as_ref().map_or(0, weight);
     }
 }

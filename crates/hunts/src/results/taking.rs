@@ -1,0 +1,133 @@
+//! Who owes a hunt an answer, and what each answer changes.
+
+use roaring::RoaringBitmap;
+use tallyproof_registry::AgentId;
+
+use super::{Results, Taken};
+use crate::batch::Kept;
+use crate::messages::{Outcome, Wait};
+use crate::patience::{Standing, pause_s};
+use crate::texts::shortened;
+use crate::value::Sent;
+
+/// A host's later reasons for waiting are not saved, or a stolen agent could fill the ledger with them.
+const MAX_REASONS: u8 = 8;
+
+impl Results {
+    /// Whether the host has yet to give its last word.
+    pub fn follows(&self, AgentId(host): AgentId) -> bool {
+        self.pending.contains(host)
+            || self.unsettled.contains(host)
+            || self.patience.until_no && self.matched.contains(host)
+    }
+
+    fn may_answer(&self, agent: AgentId) -> bool {
+        self.follows(agent) && matches!(self.unsaved.get(&agent), None | Some(Outcome::Waiting(_)))
+    }
+
+    /// Whether to ask the host now.
+    pub fn is_owed_by(&self, agent: AgentId) -> bool {
+        self.may_answer(agent) && !self.rests.contains_key(&agent)
+    }
+
+    /// Ends the rests that are over, and returns the hosts to ask.
+    pub fn wake(&mut self, now_s: i64) -> RoaringBitmap {
+        self.rests.retain(|_, until_s| now_s < *until_s);
+        let mut owing = &self.pending | &self.unsettled;
+        if self.patience.until_no {
+            owing |= &self.matched;
+        }
+        owing - RoaringBitmap::from_iter(self.rests.keys().map(|it| it.0))
+    }
+
+    /// How many hosts have answered, and have yet to give their last word.
+    pub fn asked_again(&self) -> u64 {
+        let matches = if self.patience.until_no { self.matched.len() } else { 0 };
+        self.waiting.len() as u64 + self.unsettled.len() + matches
+    }
+
+    /// For a host that calls by itself.
+    pub fn end_rest(&mut self, agent: AgentId) {
+        self.rests.remove(&agent);
+    }
+
+    /// Whether the hunt has nothing left to wait for.
+    pub fn is_done(&self) -> bool {
+        self.pending.is_empty()
+            && !self.has_unsaved()
+            && (self.unsettled.is_empty() || !self.patience.settle.is_awaited())
+            && (self.matched.is_empty() || !self.patience.until_no)
+    }
+
+    /// Takes an answer that is known to be this host's.
+    pub fn take(&mut self, agent: AgentId, outcome: Outcome<Sent>, host: Standing) -> Taken {
+        if !self.may_answer(agent) {
+            return Taken::Done;
+        }
+        let is_matched = self.matched.contains(agent.0);
+        match outcome {
+            Outcome::Waiting(wait) => return self.wait(agent, wait),
+            Outcome::NoMatch if host.is_doubted => return self.wait(agent, Wait::Leave),
+            Outcome::NoMatch => self.take_no(agent, host),
+            // Only a no ends a match.
+            _ if is_matched => {}
+            _ if self.ever_matched.contains(agent.0) => {
+                self.save_later(agent, Outcome::Match(Kept::Nothing, None));
+            }
+            Outcome::Failed(cause) => self.save_later(agent, Outcome::Failed(shortened(cause))),
+            Outcome::Match(sent, signature) => match self.texts.resolve(&self.terms, sent) {
+                Ok(value) => self.save_later(agent, Outcome::Match(value, signature)),
+                Err(spell) => return Taken::Again(spell),
+            },
+        }
+        self.rest(agent, host);
+        Taken::Done
+    }
+
+    fn take_no(&mut self, agent: AgentId, host: Standing) {
+        let settle = self.patience.settle;
+        if settle.settles_at_s(host).is_none() {
+            self.save_later(agent, Outcome::NoMatch);
+        } else if settle.is_awaited() && host.on_since_s > self.terms.started_s {
+            self.wait(agent, Wait::Settling);
+        } else if !self.unsettled.contains(agent.0) {
+            self.save_later(agent, Outcome::NoMatch);
+            self.unsaved_unsettled.insert(agent.0);
+        }
+    }
+
+    fn wait(&mut self, agent: AgentId, wait: Wait) -> Taken {
+        let is_news = self.pending.contains(agent.0) && self.waiting.get(&agent) != Some(&wait);
+        if is_news && self.reasons.get(&agent) < Some(&MAX_REASONS) {
+            self.save_later(agent, Outcome::Waiting(wait));
+        }
+        Taken::Later
+    }
+
+    /// Puts off the next question to a host that has answered, if there may be one.
+    pub fn rest(&mut self, agent: AgentId, host: Standing) {
+        let settles_at_s = self.patience.settle.settles_at_s(host);
+        if settles_at_s.is_some() || self.patience.until_no {
+            let followed_for_s = host.now_s - host.on_since_s.max(self.terms.started_s);
+            let until_s = host.now_s + pause_s(followed_for_s, self.asked_again());
+            self.rests.insert(agent, until_s.min(settles_at_s.unwrap_or(until_s)));
+        }
+    }
+
+    /// Takes back the no of each of these hosts, since another machine may be the host.
+    pub fn doubt(&mut self, hosts: &RoaringBitmap) {
+        for agent in hosts.iter().map(AgentId) {
+            let unsaved = self.unsaved.get(&agent);
+            if unsaved.map_or(self.not_matched.contains(agent.0), |it| *it == Outcome::NoMatch) {
+                self.save_later(agent, Outcome::Waiting(Wait::Leave));
+            }
+        }
+    }
+
+    /// Gives up on a host that has left the fleet.
+    pub fn give_up_on(&mut self, agent: AgentId, cause: &str) {
+        if self.may_answer(agent) {
+            self.save_later(agent, Outcome::Failed(cause.into()));
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! Answers that are not a host's last word.
+
+use tallyproof_hunts::{Hosts, Limits, Outcome, Patience, Results, Sent, Settle, Standing, Terms};
+use tallyproof_registry::{AgentId, Bytes};
+
+const STARTED_S: i64 = 10_000;
+const TILL: AgentId = AgentId(0);
+
+fn hunt(settle: Settle, until_no: bool) -> Results {
+    let terms = Terms {
+        nonce: Bytes([1; 16]),
+        started_s: STARTED_S,
+        expression: "has(skimmer)".into(),
+        select: Some("skimmer".into()),
+        since_s: None,
+        lists: Vec::new(),
+    };
+    Results::new(terms, Patience { settle, until_no }, Hosts::from([0]))
+}
+
+/// Both in seconds from the hunt's start.
+fn at(now_s: i64, on_since_s: i64) -> Standing {
+    Standing { now_s: STARTED_S + now_s, on_since_s: STARTED_S + on_since_s, is_doubted: false }
+}
+
+fn yes() -> Outcome<Sent> {
+    Outcome::Match(Sent::Text(r#"["a"]"#.into()), None)
+}
+
+/// Returns how many have matched, have not, have failed and are pending.
+fn save(hunt: &mut Results) -> [u64; 4] {
+    while hunt.has_unsaved() {
+        hunt.add(hunt.draft(STARTED_S, Limits::ONE_HUNT, |_| None));
+    }
+    let counts = hunt.counts();
+    [counts.matched, counts.not_matched, counts.failed, counts.pending]
+}
+
+/// The till must be due to be asked.
+#[track_caller]
+fn answer(hunt: &mut Results, outcome: Outcome<Sent>, host: Standing) -> [u64; 4] {
+    assert!(hunt.wake(host.now_s).contains(TILL.0) && hunt.is_owed_by(TILL));
+    hunt.take(TILL, outcome, host);
+    save(hunt)
+}
+
+#[test]
+fn a_no_just_after_a_start_counts_and_is_checked_again_until_the_host_has_settled() {
+    let mut skimmed = hunt(Settle::WhileOpen, false);
+    assert_eq!(answer(&mut skimmed, Outcome::NoMatch, at(101, 100)), [0, 1, 0, 0]);
+    assert!(skimmed.wake(STARTED_S + 102).is_empty());
+    assert_eq!(answer(&mut skimmed, yes(), at(121, 100)), [1, 0, 0, 0]);
+
+    let mut clean = hunt(Settle::WhileOpen, false);
+    for now_s in [101, 400, 699, 700] {
+        assert_eq!(answer(&mut clean, Outcome::NoMatch, at(now_s, 100)), [0, 1, 0, 0]);
+    }
+    assert!(clean.wake(i64::MAX).is_empty() && clean.next_batch() == 2);
+}
+
+#[test]
+fn a_hunt_that_waits_for_hosts_to_settle_stays_open_for_every_host_that_has_just_started() {
+    for (on_since_s, meanwhile) in [(5, [0, 0, 0, 1]), (-5, [0, 1, 0, 0])] {
+        let mut hunt = hunt(Settle::After(60), false);
+        for now_s in [6, on_since_s + 59] {
+            assert_eq!(answer(&mut hunt, Outcome::NoMatch, at(now_s, on_since_s)), meanwhile);
+            assert!(!hunt.is_done());
+        }
+        let settled = at(on_since_s + 60, on_since_s);
+        assert_eq!(answer(&mut hunt, Outcome::NoMatch, settled), [0, 1, 0, 0]);
+        assert!(hunt.is_done());
+    }
+}
+
+#[test]
+fn a_doubted_hosts_no_does_not_count_and_one_that_is_doubted_later_is_taken_back() {
+    let (mut hunt, host) = (hunt(Settle::WhileOpen, false), at(1, -9000));
+    let doubted = Standing { is_doubted: true, ..host };
+    assert_eq!(answer(&mut hunt, Outcome::NoMatch, doubted), [0, 0, 0, 1]);
+    assert_eq!(answer(&mut hunt, Outcome::NoMatch, host), [0, 1, 0, 0]);
+    hunt.doubt(&Hosts::from([0]));
+    assert!(!hunt.is_done());
+    assert_eq!(save(&mut hunt), [0, 0, 0, 1]);
+    assert_eq!(answer(&mut hunt, yes(), doubted), [1, 0, 0, 0]);
+}
+
+#[test]
+fn only_a_no_that_is_believed_ends_a_match_and_its_values() {
+    let mut hunt = hunt(Settle::WhileOpen, true);
+    let doubted = Standing { is_doubted: true, ..at(3000, -9000) };
+    assert_eq!(answer(&mut hunt, yes(), at(1, -9000)), [1, 0, 0, 0]);
+    assert_eq!(answer(&mut hunt, yes(), at(1000, -9000)), [1, 0, 0, 0]);
+    assert_eq!(answer(&mut hunt, Outcome::Failed("no".into()), at(2000, -9000)), [1, 0, 0, 0]);
+    assert_eq!(answer(&mut hunt, Outcome::NoMatch, doubted), [1, 0, 0, 0]);
+    assert!(!hunt.is_done() && hunt.next_batch() == 1);
+
+    assert_eq!(answer(&mut hunt, Outcome::NoMatch, at(4000, 3999)), [0, 1, 0, 0]);
+    assert_eq!(hunt.texts.counts().count(), 0);
+    assert_eq!(answer(&mut hunt, yes(), at(4020, 3999)), [1, 0, 0, 0]);
+    assert_eq!(answer(&mut hunt, Outcome::NoMatch, at(5000, 3999)), [0, 1, 0, 0]);
+    hunt.doubt(&Hosts::from([0]));
+    assert_eq!(save(&mut hunt), [1, 0, 0, 0]);
+    assert_eq!(Vec::from_iter(hunt.texts.counts()), [(1, r#""a""#)]);
+    assert_eq!((hunt.batch_with_match(0), hunt.batch_with_match(1)), (Some((0, 0)), None));
+}
