@@ -70,3 +70,16 @@ The second was the wrong guess that the fleet's rate should be whatever a querie
 ## Not measured
 
 400,000 hosts, a release build, and the HTTPS way beyond 200 hosts. On paper the fleet's rate needs 13 s, and the largest store on a narrow line 25 s, so there is little to spare.
+
+## Answers that are not a host's last word
+
+The first design took one answer from each host. Four incidents, worked on real agents, showed three ways in which that was wrong, and one in which it was not enough.
+
+| What happened | What it does now | What lost, and why |
+|---|---|---|
+| A till said no as it booted, and its skimmer started 20 s later. | By default the no counts, and the host is asked again for ten minutes while the hunt is open. `--settle` also keeps the hunt open. | Keeping every such host pending by default: a hunt at opening time would show almost nothing for ten minutes. Asking once, at the end: a skimmer would be found ten minutes late. |
+| A copy of a host turned up after its no. | The leader's review takes the no back in a batch of its own. | Hiding doubted hosts only when a hunt is read: the no would come back with the dismissal, and nobody would have asked the machine that stayed. |
+| A gap, or one process with no hash, dropped all of a host's values. | The host gives what it knows, and signs that the list is partial. | Leaving out failed items in every loop: `size(...)` would then be a wrong value. |
+| A hunt still counted hosts that had been patched. | `--until-no`. | Starting a new hunt each day: hosts that are off would drop out of the list. |
+
+One mechanism serves all but the third: a batch replaces a host's state, and each querier keeps in memory when to ask again. A new leader asks each followed host once more, which changes nothing.

@@ -40,7 +40,7 @@ export function huntForm({ create, where, select, since_s }) {
     controls: null,
     usage: isStack
       ? "Only the hosts that are running now are asked."
-      : "Each host answers once: now if it is running, or else when it returns.",
+      : "Each host answers now if it is running, or else when it returns.",
     autofocus: !isStack,
   });
   const [since, failure] = [periodField(since_s), h("p.problem", { role: "alert" })];
@@ -57,7 +57,7 @@ export function huntForm({ create, where, select, since_s }) {
         select: fields.select?.trim() || null,
         since_s: since.get(),
         webhook: fields.webhook || null,
-        ...(isStack ? STACK : { for_s: Number(fields.for_s) }),
+        ...(isStack ? STACK : howLong(fields)),
       });
       const href = link("hunts", { name });
       if (secret) fill(element, secretView(secret, href));
@@ -101,8 +101,17 @@ function huntFields() {
   return [
     h("label.inline", "Name", h("input", { name: "name", required: true, placeholder: "aa27" })),
     h("label.inline", "Open for", h("select", { name: "for_s" }, USUAL_S.map(option))),
+    h("label.inline", h("input", { name: "settle", type: "checkbox" }), "Let hosts settle for 10m"),
+    h("label.inline", h("input", { name: "until_no", type: "checkbox" }), "Follow until fixed"),
   ];
 }
+
+/** @type {(fields: Record<string, string | undefined>) => object} */
+const howLong = ({ for_s, settle, until_no }) => ({
+  for_s: Number(for_s),
+  settle_s: settle ? 600 : null,
+  until_no: Boolean(until_no),
+});
 
 /**
  * @param {string} secret

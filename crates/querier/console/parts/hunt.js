@@ -24,6 +24,7 @@ const MAX_LISTED = 2000;
 /**
  * @typedef {Summary & {
  *   headline: string, warnings: string[], failures: Cause[], without_value: Cause[],
+ *   partial: number, cleared: number,
  *   pending_why: {why: string, words: string, count: number}[],
  *   progress: import("./hunt-chart.js").Moment[],
  * }} Hunt
@@ -161,9 +162,11 @@ function hostsView(hunt, opened) {
     group("matched", hunt.matched, "matched", "state=matched"),
     group("matched", lacking, "of those have no value", "state=without_value"),
     hunt.without_value.map(cause),
+    group("matched", hunt.partial, "of those know only part of their list", "state=partial"),
     group("failed", hunt.failed, "failed", "state=failed"),
     hunt.failures.map(cause),
     group("notMatched", hunt.not_matched, "did not match", "state=not_matched"),
+    group("notMatched", hunt.cleared, "matched earlier, and no longer do", "state=cleared"),
     hunt.pending_why.map(({ why, words, count }) =>
       group("pending", count, `pending: ${words}`, `state=pending&why=${why}`),
     ),

@@ -290,7 +290,7 @@ impl Known {
         forgotten.chain(entries.into_iter().map(|id| entry(id).key)).collect()
     }
 
-    fn warning(&self) -> Option<String> {
+    pub fn warning(&self) -> Option<String> {
         let hosts = Some(self.turned_away()).filter(|it| !it.is_empty())?;
         let mut names = hosts[..hosts.len().min(NAMED_IN_A_WARNING)].join(", ");
         if hosts.len() > NAMED_IN_A_WARNING {

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use tallyproof_api::figures::plural;
 use tallyproof_api::hunts::{ClosedBecause, LONGEST_S, NewHunt, WaitFor};
 use tallyproof_api::period;
 use tallyproof_api::token::{Role, Token};
@@ -60,12 +59,7 @@ pub async fn start(
             "a restore is unfinished, so the hunt could lack hosts: see `tallyproof restore status`",
         ));
     }
-    if let outside @ 1.. = outsiders.refresh().await?.turned_away().len() {
-        warnings.push(format!(
-            "It leaves out {} that had called and that the registry lacked. `tallyproof status` names them.",
-            plural(outside as u64, "machine")
-        ));
-    }
+    warnings.extend(outsiders.refresh().await?.warning());
     let newest = async { fleet.await_in_force(fleet.current().await.version).await };
     timeout(NEWEST_WITHIN, newest).await.ok();
     let mut prompt = Prompt::new(&terms.expression, <_>::default());

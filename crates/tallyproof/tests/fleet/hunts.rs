@@ -210,3 +210,93 @@ fn a_hunt_is_in_backups_shows_only_what_three_disks_have_and_expires_once_it_has
     ["q1", "q2", "q3"].iter().for_each(|it| crate::restore::set_clock(&rig, it, "+4h"));
     eventually("it expires", || rig.get("/v1/hunts")["hunts"] == json!([]));
 }
+
+#[test]
+fn a_skimmer_that_starts_after_its_till_has_said_no_is_found() {
+    let mut rig = Rig::start(3, 1, 2);
+    ["h0", "h1"].iter().for_each(|it| rig.set_facts(it, json!({"skimmer": false})));
+    ["h0", "h1"].iter().for_each(|it| assert!(rig.stop(it, Signal::TERM)));
+    rig.run(&["hunt", "start", "usual", "skimmer"]);
+    rig.run(&["hunt", "start", "hasty", "skimmer && host == 'h0'"]);
+    rig.run(&["hunt", "start", "patient", "skimmer && host == 'h0'", "--settle", "1h"]);
+    rig.run(&["hunt", "start", "short", "skimmer && host == 'h1'", "--settle", "5s"]);
+    // Hosts' returns are dated to the second.
+    std::thread::sleep(std::time::Duration::from_millis(1100));
+    rig.launch("h0");
+    await_field(&rig, "usual", "not_matched", 1);
+    assert!(
+        await_field(&rig, "hasty", "state", "closed")["warnings"].to_string().contains("--settle")
+    );
+    eventually("it settles", || rig.run(&["hunt", "show", "patient", "--why", "settling"]) == "h0");
+    rig.set_facts("h0", json!({"skimmer": true}));
+    assert_eq!(await_field(&rig, "usual", "matched", 1)["not_matched"], 0);
+    assert_eq!(await_field(&rig, "patient", "state", "closed")["matched"], 1);
+
+    rig.launch("h1");
+    let short = await_field(&rig, "short", "state", "closed");
+    assert_eq!(json!([short["not_matched"], short["warnings"]]), json!([1, []]));
+}
+
+#[test]
+fn a_hunt_until_no_lists_the_hosts_that_are_left_to_fix_whichever_querier_leads() {
+    let mut rig = Rig::start(5, 1, 3);
+    ["h0", "h1", "h2"].iter().for_each(|it| rig.set_facts(it, json!({"old": true, "jar": it})));
+    eventually("the agents have read that", || rig.ask("old").1["count"] == 3);
+    rig.run(&["hunt", "start", "patch", "old", "--select", "jar", "--until-no"]);
+    assert_eq!(await_field(&rig, "patch", "matched", 3)["state"], "open");
+    rig.set_facts("h0", json!({"old": false}));
+    let hunt = await_field(&rig, "patch", "cleared", 1);
+    let today = hunt["days"].as_array().unwrap().last().unwrap();
+    assert_eq!(json!([today["matched"], hunt["not_matched"], hunt["values"]]), json!([2, 1, 2]));
+    assert_eq!(rig.run(&["hunt", "show", "patch", "--hosts", "cleared"]), "h0");
+    let rows = rig.run(&["hunt", "export", "patch"]);
+    assert!(rows.lines().count() == 2 && !rows.contains("\"h0\""), "{rows}");
+
+    let leader =
+        format!("q{}", rig.get("/v1/status")["leader"].to_string().trim_matches(['"', 'q']));
+    rig.stop(&leader, Signal::KILL);
+    rig.set_facts("h1", json!({"old": false}));
+    await_field(&rig, "patch", "cleared", 2);
+    assert!(rig.run(&["hunt", "show", "patch"]).contains("2 cleared"));
+    rig.run(&["host", "revoke", "h2"]);
+    let hunt = await_field(&rig, "patch", "state", "closed");
+    assert_eq!(json!([hunt["matched"], hunt["not_matched"], hunt["failed"]]), json!([0, 2, 1]));
+}
+
+#[test]
+fn a_hunt_takes_back_the_no_of_a_host_that_turns_out_to_have_a_copy() {
+    let mut rig = Rig::start(3, 1, 2);
+    assert!(rig.stop("h1", Signal::TERM));
+    rig.run(&["hunt", "start", "open", "patch == 'none'"]);
+    rig.run(&["hunt", "start", "done", "patch == 'none' && host == 'h0'"]);
+    await_field(&rig, "open", "not_matched", 1);
+    await_field(&rig, "done", "state", "closed");
+    let copy = json!({"run": 1, "sign": "other_hardware", "machine": "copy", "running": true});
+    rig.client_as("h0").until_done(|it| it.post("/v1/clones", &copy)).unwrap();
+    assert_eq!(await_field(&rig, "open", "not_matched", 0)["pending"], 2);
+    eventually("the closed hunt warns", || rig.run(&["hunt", "show", "done"]).contains("a copy"));
+    rig.run(&["host", "clones", "--dismiss", "h0"]);
+    await_field(&rig, "open", "not_matched", 1);
+}
+
+#[test]
+fn a_stack_has_what_a_host_knows_of_its_list_and_the_host_signs_that_it_is_partial() {
+    let rig = Rig::start(3, 1, 2);
+    rig.set_facts("h0", json!({"tills": [{"hash": "common"}]}));
+    rig.set_facts("h1", json!({"tills": [{"hash": "common"}, {}, {"hash": "rare"}]}));
+    eventually("the agents have read that", || rig.ask("size(tills) > 0").1["count"] == 2);
+    let stack: Value = rig.run(&["stack", "tills.map(t, t.hash)", "--json"]).parse().unwrap();
+    let (rarest, hunt) = (&stack["values"][0], &stack["hunt"]);
+    assert_eq!(
+        json!([rarest["value"], rarest["hosts"], hunt["partial"]]),
+        json!(["rare", ["h1"], 1])
+    );
+    let name = hunt["name"].as_str().unwrap();
+    assert_eq!(rig.run(&["hunt", "show", name, "--hosts", "partial"]), "h1");
+    let rows = rig.run(&["hunt", "export", name, "--fleet", "fleet.json"]);
+    let verify = ["verify", "rows.jsonl", "--fleet", "fleet.json"];
+    fs::write(rig.path("rows.jsonl"), &rows).unwrap();
+    assert!(rig.run(&verify).contains("2 hosts signed"));
+    fs::write(rig.path("rows.jsonl"), rows.replace("\"partial\":true,", "")).unwrap();
+    assert!(rig.refusal(&verify).contains("rejected"));
+}

@@ -21,7 +21,7 @@ use crate::rollbacks::{
 
 const KINDS: usize = 11;
 /// Each list, and the fields of it that people set.
-const SHOWN: [(&str, &[&str]); 9] = [
+const SHOWN: [(&str, &[&str]); 10] = [
     ("tokens", &["name", "revoked_at", "rotated_at"]),
     ("sensitive-facts", &["path", "searchable"]),
     ("questions", &["name", "where"]),
@@ -31,6 +31,7 @@ const SHOWN: [(&str, &[&str]); 9] = [
     ("settings", &["tolerated_offline", "check_in_s"]),
     ("lists", &["name", "digest"]),
     ("indicators", &["name"]),
+    ("hunts", &["name"]),
 ];
 
 #[derive(Clone, Copy, PartialEq)]
@@ -95,7 +96,11 @@ impl Scene {
             }
             5 => _ = try_to(&["host", "revoke", &name]),
             6 => _ = rig.run(&["settings", "--tolerated-offline", &format!("0.0{number}")]),
-            7 => set("lists", json!({ "kind": "text", "entries": [question] })),
+            7 => {
+                set("lists", json!({ "kind": "text", "entries": [question] }));
+                // In a fleet with upkeep, one host never answers, so these stay open.
+                count.inspect(|it| _ = rig.run(&["hunt", "start", &format!("hunt{it}"), "true"]));
+            }
             8 if adds => _ = try_to(&["indicator", "publish", &name, "--path", "/tmp/x"]),
             8 => _ = try_to(&["indicator", "withdraw", &name]),
             9 => {
@@ -202,7 +207,7 @@ fn play_on(rig: Rig, upkeep: Option<Upkeep>, mut kinds: Vec<usize>, seed: u64, d
     lost += &finish(rig);
 
     let mut after = scene.state();
-    for (list, noun) in [("lists", "list"), ("indicators", "indicator")] {
+    for (list, noun) in [("lists", "list"), ("indicators", "indicator"), ("hunts", "hunt")] {
         let [was, is] = [&mut before, &mut after].map(|it| it.remove(list).unwrap());
         for item in was.iter().chain(&is).filter(|it| was.contains(it) != is.contains(it)) {
             let name = item.split('"').nth(1).unwrap();

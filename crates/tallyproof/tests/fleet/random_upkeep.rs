@@ -25,7 +25,8 @@ pub const RELAYS: [&str; 6] = ["r0", "r1", "r2", "r3", "r4", "r5"];
 /// No person writes its row, and `restore confirm` deletes it.
 const OUT_OF_REACH: &str = "turned-away-unlisted";
 /// A restore may name these as lost, so the caller compares what the API shows of them.
-const MAY_BE_NAMED: [&str; 3] = ["lists", "indicators", tallyproof_ledger::SETTINGS.name()];
+const MAY_BE_NAMED: [&str; 4] =
+    ["lists", "indicators", "open-hunts", tallyproof_ledger::SETTINGS.name()];
 
 #[derive(Default)]
 pub struct Upkeep {
