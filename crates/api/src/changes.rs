@@ -47,11 +47,11 @@ pub fn changing(method: &str, path: &str) -> Option<Changing> {
         }
         ("PUT" | "DELETE", ["lists", name] | ["lists", name, "family"]) => (*name, Replayed),
         ("PUT", ["monitors", name] | ["stores", name, _] | ["queriers", name, _])
-        | ("PUT" | "DELETE", ["hunts", name])
         | ("DELETE", ["tokens", name])
         | ("POST", ["monitors", name, "excuse"]) => (*name, Resumed),
         ("PUT" | "DELETE", ["indicators" | "questions" | "holidays" | "sensitive-facts", name])
         | ("DELETE", ["monitors" | "clones" | "quarantine", name])
+        | ("PUT" | "DELETE", ["hunts", name])
         | ("POST", ["tokens", name, "rotate"]) => (*name, Replayed),
         ("DELETE", ["sessions", name]) => {
             person = name.strip_prefix(crate::token::PERSON).unwrap_or(name).to_lowercase();

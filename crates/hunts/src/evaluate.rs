@@ -10,7 +10,7 @@ use tallyproof_sketch::values::canonical;
 
 use crate::messages::{self, Answer, Ask, MAX_REPLY_BYTES, Outcome, Reply, Spell, Wait};
 use crate::terms::{HuntId, MAX_VALUE_BYTES, Tags, Terms};
-use crate::value::Sent;
+use crate::value::{AND_MORE, Sent};
 
 /// An evaluation may take 10 ms, and a sweep must not wait behind many.
 pub const MAX_ASKS: usize = 16;
@@ -135,7 +135,7 @@ impl Compiled {
         Ok(Outcome::Match(sent, signature))
     }
 
-    /// Canonical JSON, less its last bracket if the list is known only in part, or why there is none. Without a `select`, it is all of the facts.
+    /// Canonical JSON, marked if the list is known only in part, or why there is none. Without a `select`, it is all of the facts.
     fn value(
         &self,
         select: Option<&Question>,
@@ -156,11 +156,11 @@ impl Compiled {
             },
         };
         let fits = |it: &String| {
-            it.len() <= MAX_VALUE_BYTES
-                || it.len() <= most && messages::pack(it).len() + MAX_VALUE_BYTES < MAX_REPLY_BYTES
+            it.len() + usize::from(is_partial) <= MAX_VALUE_BYTES
+                || it.len() < most && messages::pack(it).len() + MAX_VALUE_BYTES < MAX_REPLY_BYTES
         };
         Ok(match canonical(&json) {
-            Some(json) if fits(&json) => Ok(json[..json.len() - usize::from(is_partial)].into()),
+            Some(json) if fits(&json) => Ok(json + if is_partial { AND_MORE } else { "" }),
             None if json.len() <= most => Err("the value cannot be written as JSON".into()),
             _ => Err(format!("the value is too large: it may have {} KiB", most >> 10)),
         })

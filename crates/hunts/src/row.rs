@@ -6,6 +6,7 @@ use tallyproof_registry::{AgentId, Registry, Signature};
 use tallyproof_sketch::values::canonical;
 
 use crate::terms::Terms;
+use crate::value::AND_MORE;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Row {
@@ -49,10 +50,9 @@ impl Row {
             return Err("the registry has another host, store or region for its agent");
         }
         let value = match canonical(self.value.get()).ok_or("its value is nested too deeply")? {
-            json if self.partial && self.error.is_none() && hunt.select.is_some() => {
-                json.strip_suffix(']').ok_or("it is no list")?.into()
+            json if hunt.select.is_some() && self.error.is_none() => {
+                json + if self.partial { AND_MORE } else { "" }
             }
-            json if hunt.select.is_some() && self.error.is_none() => json,
             json if json == "null" => String::new(),
             _ => return Err("it has a value, and its host signed none"),
         };

@@ -65,6 +65,7 @@ impl Texts {
     /// The canonical JSON of a value from a batch that has been added.
     pub fn json(&self, value: &Kept) -> Option<String> {
         let Kept::Elements(shape, numbers) = value else { return None };
+        let shape = if *shape == Shape::PartOfAList { Shape::List } else { *shape };
         Some(shape.join(numbers.iter().map(|&it| self.text(it))))
     }
 

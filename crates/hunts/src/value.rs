@@ -17,6 +17,9 @@ use crate::terms::Terms;
 /// Up to this size, the text costs less than the chance of a second round trip.
 const ALWAYS_TEXT_BYTES: usize = 160;
 
+/// Follows a list that may have more items, wherever it is sent or signed.
+pub const AND_MORE: &str = "+";
+
 /// An element's hash, under a key of its hunt. Two elements may have the same.
 pub type Short = [u8; 3];
 
@@ -41,7 +44,7 @@ pub enum Shape {
     List,
     /// Any other value is its own one element.
     Single,
-    /// The host knows only these items. Its JSON lacks the closing bracket.
+    /// The host knows only these items. Its JSON is followed by [`AND_MORE`].
     PartOfAList,
 }
 
@@ -66,7 +69,7 @@ impl Shape {
         match self {
             Self::List => ["[", &joined, "]"].concat(),
             Self::Single => joined,
-            Self::PartOfAList => ["[", &joined].concat(),
+            Self::PartOfAList => ["[", &joined, "]", AND_MORE].concat(),
         }
     }
 }
@@ -76,14 +79,10 @@ pub fn split(json: &str) -> Option<(Shape, Vec<&str>)> {
     if !json.starts_with('[') {
         return Some((Shape::Single, vec![json]));
     }
-    let (mut rest, mut elements) = (&json[1..], Vec::new());
-    while !matches!(rest, "" | "]") {
-        let next = if elements.is_empty() { rest } else { rest.strip_prefix(',')? };
-        let mut reader = serde_json::Deserializer::from_str(next).into_iter::<&RawValue>();
-        elements.push(reader.next()?.ok()?.get());
-        rest = &next[reader.byte_offset()..];
-    }
-    Some((if rest.is_empty() { Shape::PartOfAList } else { Shape::List }, elements))
+    let (shape, json) =
+        json.strip_suffix(AND_MORE).map_or((Shape::List, json), |it| (Shape::PartOfAList, it));
+    let elements: Vec<&RawValue> = serde_json::from_str(json).ok()?;
+    Some((shape, elements.into_iter().map(RawValue::get).collect()))
 }
 
 pub fn short(terms: &Terms, element: &str) -> Short {

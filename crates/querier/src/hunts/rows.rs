@@ -94,7 +94,6 @@ fn row(found: (Match, i64), results: &Results, registry: &Registry, hidden: &[St
     let (Match { agent, value, signature }, at_s) = found;
     let (entry, mut json) = (&registry.agents[agent.index()], results.texts.json(&value));
     let partial = matches!(value, Kept::Elements(Shape::PartOfAList, _));
-    json.iter_mut().filter(|_| partial).for_each(|it| it.push(']'));
     let may_hide = results.terms.selects_all_facts() && !hidden.is_empty();
     let hidden = json.as_mut().filter(|_| may_hide).map_or_else(Vec::new, |it| hide(it, hidden));
     let proof =

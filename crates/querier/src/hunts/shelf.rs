@@ -71,6 +71,14 @@ pub struct Loaded {
 }
 
 impl Loaded {
+    /// As it started.
+    pub fn new(definition: &Definition, hosts: Hosts) -> Self {
+        let Definition { name, terms, tags, patience, .. } = definition.clone();
+        let (id, packed_terms) = (terms.id(), terms.pack(&tags).unwrap_or_default());
+        let results = Mutex::new(Results::new(terms, patience, hosts));
+        Self { id, name, packed_terms, results, read_to: Arc::default() }
+    }
+
     /// It may be held for a while, so call this only where blocking is allowed.
     pub fn results(&self) -> MutexGuard<'_, Results> {
         self.results.lock().expect("nothing panics while holding a hunt's results")
@@ -176,13 +184,10 @@ impl Shelf {
     }
 
     fn begin(&self, definition: &Definition) -> Result<Arc<Loaded>, Refusal> {
-        let Definition { name, terms, tags, patience, .. } = definition.clone();
-        let row = self.ledger.get(tables::HUNT_HOSTS, &terms.id().to_string())?;
-        let hosts: Hosts =
+        let row = self.ledger.get(tables::HUNT_HOSTS, &definition.id().to_string())?;
+        let hosts =
             tables::unpack(&row.ok_or_else(|| Refusal::not_found("the hunt has just expired"))?)?;
-        let (id, packed_terms) = (terms.id(), terms.pack(&tags).unwrap_or_default());
-        let results = Mutex::new(Results::new(terms, patience, hosts));
-        Ok(Arc::new(Loaded { id, name, packed_terms, results, read_to: Arc::default() }))
+        Ok(Arc::new(Loaded::new(definition, hosts)))
     }
 
     async fn catch_up(&self, hunt: &Arc<Loaded>) -> Result<(), Refusal> {

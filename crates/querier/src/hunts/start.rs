@@ -1,8 +1,10 @@
 //! Starting and stopping a hunt.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use tallyproof_api::hunts::{ClosedBecause, LONGEST_S, NewHunt, WaitFor};
+use axum::http::StatusCode;
+use tallyproof_api::hunts::{ClosedBecause, Hunt, LONGEST_S, NewHunt, WaitFor};
 use tallyproof_api::period;
 use tallyproof_api::token::{Role, Token};
 use tallyproof_hunts::{Hosts, Patience, Settle, Terms};
@@ -13,11 +15,13 @@ use tallyproof_question::{Question, lint};
 use tallyproof_registry::Bytes;
 use tokio::time::timeout;
 
-use super::shelf::Shelf;
+use super::report::{FleetNow, describe};
+use super::shelf::{Loaded, Shelf};
 use super::stored::{Definition, now_s};
 use crate::access::sensitive;
 use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
+use crate::fleet::presence::hosts::Snapshot;
 use crate::fleet::restore::mark::Mark;
 use crate::lists::{self, Pinned};
 use crate::monitors::destination::{Webhook, check_headers, check_secret, check_url, new_secret};
@@ -33,13 +37,19 @@ const MAX_HOSTS_FOR_ALL_FACTS: u64 = 10;
 /// How long to wait for the newest hosts to be in force.
 const NEWEST_WITHIN: Duration = Duration::from_secs(1);
 
-/// Returns the hunt, which the same request may have started before.
+pub enum Started {
+    Now(Box<Hunt>),
+    /// By a request that was the same.
+    Earlier(Box<Definition>),
+}
+
 pub async fn start(
-    Shelf { ledger, fleet, outsiders, .. }: &Shelf,
+    (shelf, snapshot): (&Arc<Shelf>, Snapshot),
     (overlay, console_url): (&Overlay, &str),
     token: &Token,
     (name, new): (&str, NewHunt),
-) -> Result<Definition, Refusal> {
+) -> Result<Started, Refusal> {
+    let Shelf { ledger, fleet, outsiders, .. } = &**shelf;
     if !(1..=LONGEST_S).contains(&new.for_s) {
         return Err(Refusal::bad_request("a hunt may stay open for between a second and 30 days"));
     }
@@ -82,7 +92,8 @@ pub async fn start(
         final_counts: None,
         revision: None,
     };
-    let (own, role) = (ledger.clone(), token.role);
+    let (own, role, shelf) = (ledger.clone(), token.role, Arc::clone(shelf));
+    let fleet = FleetNow { registry: fleet.current().await, snapshot };
     let change = run_blocking(move || {
         check_room(&own, &definition.started_by, role)?;
         let hosts = Hosts::from_iter(scope.agents().map(|it| it.0));
@@ -93,18 +104,22 @@ pub async fn start(
         let select = terms.select.as_ref().map_or(String::new(), |it| format!(", select {it}"));
         let subject = format!("{name} (where {}{select})", terms.expression);
         let change = definition.write(tables::audited(started_by, "hunt.start", &subject));
-        lists::hold(
+        let change = lists::hold(
             &own,
             change.put(tables::HUNT_HOSTS, &id, tables::pack(&hosts)),
             &id,
             &terms.lists,
-        )
+        )?;
+        let hunt = describe(&shelf, &definition, &Loaded::new(&definition, hosts), &fleet)?;
+        Ok::<_, Refusal>((change, Hunt { secret: definition.webhook.map(|it| it.secret), ..hunt }))
     });
-    let change = change.await?;
+    let (change, hunt) = change.await?;
+    once::will_reply(StatusCode::OK, &hunt);
     callers::count_change()?;
-    if once::commit(ledger, change).await? == Changed::Conflict {
-        ledger.sync(ledger_deadline()).await?;
+    if once::commit(ledger, change).await? != Changed::Conflict {
+        return Ok(Started::Now(hunt.into()));
     }
+    ledger.sync(ledger_deadline()).await?;
     let saved = Definition::named(ledger, name)?;
     if_same(saved.ok_or_else(lists_are_changing)?, &new)
 }
@@ -210,7 +225,7 @@ fn webhook(token: &Token, new: &NewHunt) -> Result<Option<Webhook>, Refusal> {
     Ok(Some(Webhook { url, format, secret, headers }))
 }
 
-fn if_same(earlier: Definition, new: &NewHunt) -> Result<Definition, Refusal> {
+fn if_same(earlier: Definition, new: &NewHunt) -> Result<Started, Refusal> {
     let Definition { name, terms, for_s, wait_for, webhook, .. } = &earlier;
     let is_same = (&terms.expression, &terms.select, terms.since_s, *for_s, *wait_for)
         == (&new.expression, &new.select, new.since_s, new.for_s, new.wait_for)
@@ -220,7 +235,7 @@ fn if_same(earlier: Definition, new: &NewHunt) -> Result<Definition, Refusal> {
         && new.secret.iter().zip(webhook).all(|(secret, it)| *secret == it.secret);
     let reason =
         format!("another hunt is named `{name}`, and a hunt cannot change: choose a new name");
-    if is_same { Ok(earlier) } else { Err(Refusal::conflict(reason)) }
+    if is_same { Ok(Started::Earlier(earlier.into())) } else { Err(Refusal::conflict(reason)) }
 }
 
 fn check_room(ledger: &Ledger, by: &str, role: Role) -> Result<(), Refusal> {

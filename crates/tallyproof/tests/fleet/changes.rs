@@ -11,7 +11,8 @@ use tallyproof_api::client::{ClientConfig, root_certs};
 use crate::rig::{QUESTION, Rig, eventually, free_port};
 
 /// Reads, questions, requests to a host or a webhook, signing on or out, and what nodes sign.
-const SAFE_TO_REPEAT: [&str; 23] = [
+const SAFE_TO_REPEAT: [&str; 24] = [
+    "POST /v1/hunt-answers",
     "POST /v1/check",
     "POST /v1/places",
     "POST /v1/trend",
@@ -119,6 +120,8 @@ fn every_change(rig: &Rig) -> Vec<(&'static str, &'static str, Value, u16)> {
         ("DELETE /v1/indicators/{name}", "i", none(), 204),
         ("PUT /v1/questions/{name}", "q", json!({ "where": "true" }), 200),
         ("DELETE /v1/questions/{name}", "q", none(), 204),
+        ("PUT /v1/hunts/{name}", "u", json!({ "where": "true", "for_s": 3600 }), 200),
+        ("DELETE /v1/hunts/{name}", "u", none(), 204),
         ("PUT /v1/holidays/{name}", "h", holiday, 204),
         ("DELETE /v1/holidays/{name}", "h", none(), 204),
         ("PUT /v1/sensitive-facts/{path}", "pin", none(), 204),

@@ -32,6 +32,7 @@ use crate::http::state::AppState;
 use crate::hunts::report::{self, FleetNow};
 use crate::hunts::rows::{Matches, WhichRows};
 use crate::hunts::shelf::{Loaded, Shelf};
+use crate::hunts::start::Started;
 use crate::hunts::stored::Definition;
 use crate::hunts::{calls, start};
 use crate::overlay::Overlay;
@@ -162,7 +163,7 @@ pub async fn list(
 
 /// Start a hunt
 ///
-/// Each host that is in its scope now answers once: at once if it is running, or else when it
+/// Each host that is in its scope now answers: at once if it is running, or else when it
 /// returns. The same request again changes nothing, and another under that name gets 409, as does
 /// one beyond 256 open hunts. Needs the analyst role, or the admin role for a webhook, and the right
 /// to any sensitive fact that it reads. It is in the audit log.
@@ -178,9 +179,14 @@ pub async fn begin(
     Body(new): Body<NewHunt>,
 ) -> Result<Json<Hunt>, Refusal> {
     check_name(NAME, &name)?;
-    let Definition { webhook, .. } =
-        start::start(&hunts.shelf, (&overlay, config.console_url()), &token, (&name, new)).await?;
-    Ok(Json(Hunt { secret: webhook.map(|it| it.secret), ..hunts.describe(&name).await? }))
+    let fleet = (&hunts.shelf, hunts.snapshot().await?);
+    let started = start::start(fleet, (&overlay, config.console_url()), &token, (&name, new));
+    Ok(Json(match started.await? {
+        Started::Now(hunt) => *hunt,
+        Started::Earlier(earlier) => {
+            Hunt { secret: earlier.webhook.map(|it| it.secret), ..hunts.describe(&name).await? }
+        }
+    }))
 }
 
 /// Describe a hunt
