@@ -44,4 +44,4 @@ Each of the first two passed 100 times of 100 on three cores that 12 fleets kept
 - `a_share_that_hangs_is_a_gap_and_hides_no_other_file` failed once, on four cores that builds shared: its scan by path did not say that it could not read the share. **It is not traced.** It then passed seven times in seven.
 - `a_querier_syncs_the_name_of_every_directory_and_blob_file_of_its_ledger` failed once on a line of `strace` that names no path. By reading, that was a call's `resumed` half, or a line that was still being written. It now passes over both.
 - `physical_hosts_whose_disks_are_rolled_back_or_emptied_say_no_again_by_themselves` failed once, with [the patch for runs without leave](../handover.md#still-open-as-a-tester-found-on-the-real-programs) applied: for 90 s some host did not say no. **It is not traced.** It may be that patch, or the race that a crash loop shows.
-- `the_benchmark_measures_the_loss_that_was_asked_for` once measured 17.7%, where it demands 18%. **It is not traced.** It used to run while no other lab could start.
+- `the_benchmark_measures_the_loss_that_was_asked_for` once measured 17.7%, where it demands 18%. The benchmark took the datagrams received between two readings from those sent, so whatever was on its way at either reading counted. With six labs on three cores, 24 runs gave 10.6 to 41.0%, from at least 31,000 datagrams each, where chance gives 19.5 to 20.5%. It now counts the drops themselves, and 12 such runs gave 19.6 to 20.3%.

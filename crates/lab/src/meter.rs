@@ -79,6 +79,14 @@ pub struct Flow {
     pub bytes: u64,
 }
 
+impl Traffic {
+    /// Counts the drops themselves. What is sent between two readings is not what is received between
+    /// them, and on a busy machine a whole sweep can be on its way at either.
+    pub fn dropped_share(&self) -> f64 {
+        (self.lost + self.overflowed) as f64 / (self.sent.datagrams + self.duplicated) as f64
+    }
+}
+
 impl Flow {
     pub fn of(datagram: &[u8], copies: u8) -> Self {
         let datagrams = u64::from(copies);

@@ -28,8 +28,8 @@ pub(super) struct Costs {
     pub floor: Floor,
     /// Datagrams sent, counted before loss.
     pub datagrams_per_question: ByRole,
-    /// The share of datagrams sent and never delivered, for any reason. Unknown if some went to
-    /// other machines.
+    /// The share of the datagrams sent that a link lost or a full buffer dropped. Unknown if some went
+    /// to other machines.
     pub dropped_share: Option<f64>,
     /// Datagrams that a full buffer dropped, the kernel's or the lab's.
     pub overflowed: u64,
@@ -128,7 +128,6 @@ impl Costs {
         }
         let busiest_agent = busy.readings.iter().map(|reading| reading.busiest_agent_bytes).max();
         let traffic = busy.readings.iter().map(|reading| reading.usage).sum::<Usage>().traffic;
-        let offered = (traffic.sent.datagrams + traffic.duplicated) as f64;
         let (cpu, idle_cores) = (busy.by_role(cpu_s, questions), idle.by_role(cpu_s, idle.seconds));
         let queriers = busy.readings.iter().filter(|reading| reading.role == Role::Querier);
         let queriers = queriers.map(|reading| reading.usage).sum::<Usage>().traffic;
@@ -143,8 +142,7 @@ impl Costs {
             cpu_s_per_question: cpu,
             floor,
             datagrams_per_question: busy.by_role(sent, questions),
-            dropped_share: (plan.machines.len() == 1)
-                .then(|| 1.0 - traffic.received.datagrams as f64 / offered),
+            dropped_share: (plan.machines.len() == 1).then(|| traffic.dropped_share()),
             overflowed: traffic.overflowed,
             agent_link_bytes_per_question: busy.by_role(bytes, questions * agents).agents,
             busiest_agent_link_bytes_per_question: busiest_agent.unwrap_or(0) as f64 / questions,
