@@ -1,10 +1,14 @@
 //! Which run of each host's agent has leave to say no, and which others have been heard.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use tallyproof_registry::AgentId;
 
 use super::{Querier, sweep::OpenSweep};
+use crate::Time;
 
 #[derive(Default)]
 pub struct Runs {
@@ -14,19 +18,23 @@ pub struct Runs {
     /// See [`Querier::set_doubted`].
     pub doubted: BTreeSet<AgentId>,
     /// See [`Querier::take_strays`].
-    strays: BTreeSet<(AgentId, u32)>,
+    strays: BTreeMap<(AgentId, u32), Time>,
     /// The hosts that the latest sweep heard, but from a run without leave.
     pub without_leave: BTreeSet<AgentId>,
 }
 
 impl Runs {
     /// Call it before the sweep is dropped.
-    pub fn note_strays(&mut self, OpenSweep { receipts, runs_noted, .. }: &mut OpenSweep) {
+    pub fn note_strays(&mut self, sweep: &mut OpenSweep) {
+        let OpenSweep { receipts, runs_noted, started_at, .. } = sweep;
         // Each is judged once, since a run that has leave now will lack it after its handover.
         let new = receipts.with_other_runs().filter(|&it| runs_noted.insert(it));
         let strays =
             new.filter(|&it| !receipts.has_leave(it) && !receipts.may_have_lost_leave_of(it));
-        self.strays.extend(strays.map(|it| (it, receipts.run(it))));
+        for agent in strays {
+            let latest = self.strays.entry((agent, receipts.run(agent))).or_insert(*started_at);
+            *latest = (*latest).max(*started_at);
+        }
     }
 }
 
@@ -64,7 +72,8 @@ impl Querier {
     }
 
     /// The runs without leave whose receipts have come since the last call, by any path and however late.
-    pub fn take_strays(&mut self) -> BTreeSet<(AgentId, u32)> {
+    /// Each has the start of the latest sweep that it answered.
+    pub fn take_strays(&mut self) -> BTreeMap<(AgentId, u32), Time> {
         let sweeps = self.closed.iter_mut().chain(&mut self.sweeps);
         sweeps.for_each(|it| self.fleet.runs.note_strays(it));
         std::mem::take(&mut self.fleet.runs.strays)

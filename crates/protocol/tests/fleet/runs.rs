@@ -298,7 +298,8 @@ fn a_run_without_leave_is_reported_once_a_sweep_however_late_it_is_heard() {
         world.hold_back(move |port| port == late, late_ms);
         world.ask("true");
         world.wait(20);
-        assert_eq!(world.querier.take_strays(), [(AgentId(1), 7)].into(), "{late_ms}");
+        let strays = Vec::from_iter(world.querier.take_strays().into_keys());
+        assert_eq!(strays, [(AgentId(1), 7)], "{late_ms}");
         assert_eq!(world.querier.take_strays(), [].into());
     }
 }

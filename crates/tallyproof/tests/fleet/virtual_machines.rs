@@ -1,5 +1,7 @@
 //! Copies of a virtual machine that look much like their original.
 
+mod overtaken_runs;
+
 use std::net::{TcpListener, TcpStream};
 use std::{fs, thread};
 

@@ -18,7 +18,7 @@ use super::{Clones, Lease};
 use crate::callers;
 use crate::deadlines::ledger_deadline;
 use crate::fleet::hardware;
-use crate::fleet::leases::{Entry, Handover};
+use crate::fleet::leases::{Ended, Entry, Handover};
 use crate::refusal::Refusal;
 use crate::tables::{self, CLONES, HARDWARE};
 
@@ -77,6 +77,20 @@ impl Succession<'_> {
         });
         left
     }
+
+    /// The runs whose receipts may still be on their way, and need no other notice when they come.
+    fn ended(&self) -> Vec<Ended> {
+        let last = self.last.map(|it| it.last_run());
+        if last == Some(self.notice.run) {
+            return Vec::new();
+        }
+        if self.is_same_machine {
+            return vec![Ended::All];
+        }
+        let shown = self.claim.secrets.0.iter().rev().map(|it| it.run());
+        let runs = shown.take_while(|&it| Some(it) != last).chain(last);
+        runs.filter(|it| ![self.notice.run, UNKNOWN_RUN].contains(it)).map(Ended::Run).collect()
+    }
 }
 
 /// The caller's run, and those that it has shown to be over.
@@ -86,15 +100,26 @@ fn own_runs(run: u32, claim: &Claim) -> BTreeSet<u32> {
 
 /// What is left to do once a notice has been saved.
 pub struct Judged {
+    run: u32,
     own: BTreeSet<u32>,
     /// Each of these is over, or has been listed.
     strays: Vec<u32>,
+    /// The same for runs that the ledger may yet get as strays.
+    pub ended: Vec<Ended>,
 }
 
 impl Judged {
     /// For a machine that is now asked under a key of its own, and so ends just its own runs.
     pub fn departing(run: u32, claim: &Claim) -> Self {
-        Self { own: own_runs(run, claim), strays: Vec::new() }
+        Self { run, own: own_runs(run, claim), strays: Vec::new(), ended: Vec::new() }
+    }
+
+    /// Whether the notice has dealt with a stray, which was heard `beside` that run with leave.
+    fn settles(&self, run: u32, beside: u32) -> bool {
+        self.own.contains(&run)
+            || self.strays.contains(&run)
+            || self.ended.contains(&Ended::Run(run))
+            || (self.ended.contains(&Ended::All) && beside != self.run)
     }
 }
 
@@ -116,8 +141,9 @@ impl Clones {
         let is_same_machine = claim.is_physical
             && cards.is_some()
             && [&claim.hardware, &claim.hardware_before].contains(&&cards);
-        let left = Succession { notice, claim, last, is_restored, is_same_machine, open, strays };
-        let left = left.left_open();
+        let succession =
+            Succession { notice, claim, last, is_restored, is_same_machine, open, strays };
+        let left = succession.left_open();
         if !left.is_empty() {
             let case = (last.map(|it| (it.agent, it.serial)), notice.run, &left);
             self.list_as_open(host, (&left, open), tables::encode(&case), address).await?;
@@ -126,6 +152,8 @@ impl Clones {
             hardware::note_run(&self.ledger, claim.hardware.as_deref(), host.key).await?;
         }
         Ok(Judged {
+            run: notice.run,
+            ended: succession.ended(),
             own: own_runs(notice.run, claim),
             strays: strays.iter().map(|it| it.0).collect(),
         })
@@ -167,9 +195,8 @@ impl Clones {
     }
 
     pub async fn close_runs(&self, key: &PublicKey, judged: Judged) -> Result<(), Refusal> {
-        let Judged { own, strays: judged } = judged;
         let mut over = self.open_runs_of(key)?;
-        over.retain(|it| own.contains(it));
+        over.retain(|it| judged.own.contains(it));
         if !over.is_empty() {
             let change =
                 over.iter().fold(Change::new(), |all, &it| all.delete(CLONES, &row_key(key, it)));
@@ -177,7 +204,7 @@ impl Clones {
         }
         let mut strays =
             self.strays.of(&self.fleet.agents_with_key(&self.fleet.registry(), key))?;
-        strays.retain(|(_, run), _| own.contains(run) || judged.contains(run));
+        strays.retain(|&(_, run), &mut beside| judged.settles(run, beside));
         self.strays.settle(strays).await
     }
 

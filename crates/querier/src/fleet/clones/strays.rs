@@ -3,10 +3,13 @@
 //! Their matches count, so each puts its host in doubt until the host's next notice. That ends it, by
 //! showing its secret, or else lists it as an [open run](super::open_runs). Most are only waiting for
 //! leave, and an outage can make one of every host, so they are written in batches and are not listed.
+//!
+//! A notice can overtake the receipt of the run that it ends, or that receipt's row. Whichever is second
+//! in the ledger, its writer looks at the other, so their order makes no difference.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tallyproof_api::handover::UNKNOWN_RUN;
 use tallyproof_ledger::{Change, Ledger, Revision, Row, Scan};
@@ -33,8 +36,11 @@ pub type Stray = (AgentId, u32);
 
 #[derive(Clone, Copy, PartialEq)]
 enum News {
-    /// With the run that last had leave at the time.
-    Heard(u32),
+    /// With the run that last had leave at the time, and the start of the latest sweep that heard it.
+    Heard {
+        beside: u32,
+        asked: Instant,
+    },
     Settled,
 }
 
@@ -68,7 +74,7 @@ impl Strays {
     /// The hosts that have one, other than the run that has since been given leave.
     pub fn hosts(&self) -> BTreeSet<AgentId> {
         // In this order, so that none is missed on its way from the one to the other.
-        let unsaved = self.unsaved().clone().into_iter().filter(|it| it.1 != News::Settled);
+        let unsaved = self.unsaved().clone().into_iter().filter(|it| self.row(it).is_some());
         let saved = self.saved();
         let all = unsaved.map(|it| it.0).chain(saved.iter().copied());
         all.filter(|it| !self.has_had_leave(it)).map(|it| it.0).collect()
@@ -99,7 +105,14 @@ impl Strays {
 
     async fn save(self: &Arc<Self>) -> Result<(), Refusal> {
         let (reply, heard) = oneshot::channel();
-        self.overlay.tell(|querier, _, _| _ = reply.send(querier.take_strays())).await;
+        self.overlay
+            .tell(|querier, now, _| {
+                let (strays, clock) = (querier.take_strays().into_iter(), Instant::now());
+                reply
+                    .send(Vec::from_iter(strays.map(|(it, asked)| (it, clock - (now - asked)))))
+                    .ok();
+            })
+            .await;
         if let Some(heard) = heard.await.ok().filter(|it| !it.is_empty()) {
             let shared = self.clone();
             run_blocking(move || shared.note(heard)).await;
@@ -107,27 +120,39 @@ impl Strays {
         let mut unsaved = Vec::from_iter(self.unsaved().clone());
         while !unsaved.is_empty() {
             let batch = unsaved.split_off(unsaved.len().saturating_sub(ROWS_PER_CHANGE));
-            let change = batch.iter().fold(Change::new(), |change, (stray, news)| match news {
-                News::Heard(beside) if !self.has_had_leave(stray) => {
-                    change.put(STRAYS, &row_key(stray), tables::encode(beside))
-                }
-                _ => change.delete(STRAYS, &row_key(stray)),
+            let rows = Vec::from_iter(batch.iter().map(|it| (it.0, self.row(it))));
+            let change = rows.iter().fold(Change::new(), |change, (stray, row)| match row {
+                Some(beside) => change.put(STRAYS, &row_key(stray), tables::encode(beside)),
+                None => change.delete(STRAYS, &row_key(stray)),
             });
             self.ledger.change(change, ledger_deadline()).await?;
+            self.notices.read_new().await?;
             let mut left = self.unsaved();
-            for (stray, news) in batch {
-                if left.get(&stray) == Some(&news) {
-                    left.remove(&stray);
+            for (stray, row) in rows {
+                match left.get(&stray).map(|&news| (stray, news)) {
+                    Some(now) if self.row(&now) != row => unsaved.push(now),
+                    _ => _ = left.remove(&stray),
                 }
             }
         }
         Ok(())
     }
 
-    fn note(&self, heard: BTreeSet<Stray>) {
+    /// What the ledger should have for it, going by the notices that have been read.
+    fn row(&self, &(stray, news): &(Stray, News)) -> Option<u32> {
+        let News::Heard { beside, asked } = news else { return None };
+        (!self.is_dealt_with(stray, asked)).then_some(beside)
+    }
+
+    fn is_dealt_with(&self, stray: Stray, asked: Instant) -> bool {
+        // In this order, so that a run is not missed as it hands over.
+        self.has_had_leave(&stray) || self.notices.has_ended_since(stray, asked)
+    }
+
+    fn note(&self, heard: Vec<(Stray, Instant)>) {
         let (saved, mut unsaved) = (self.saved(), self.unsaved());
-        for (agent, run) in heard {
-            if saved.contains(&(agent, run)) || self.has_had_leave(&(agent, run)) {
+        for ((agent, run), asked) in heard {
+            if self.is_dealt_with((agent, run), asked) {
                 continue;
             }
             let own = (agent, 0)..=(agent, u32::MAX);
@@ -138,7 +163,9 @@ impl Strays {
             let run = if has_room || is_known(run) { run } else { UNKNOWN_RUN };
             if !is_known(run) {
                 let beside = self.notices.last_run(agent).unwrap_or(UNKNOWN_RUN);
-                unsaved.insert((agent, run), News::Heard(beside));
+                unsaved.insert((agent, run), News::Heard { beside, asked });
+            } else if let Some(News::Heard { asked: latest, .. }) = unsaved.get_mut(&(agent, run)) {
+                *latest = asked.max(*latest);
             }
         }
     }

@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 use tallyproof_ledger::{Change, Row};
+use tallyproof_registry::AgentId;
 
+use super::ended::Ended;
 use super::table::{Entry, Handover, Table};
 use crate::refusal::Refusal;
 use crate::tables::NOTICES;
@@ -17,10 +19,19 @@ pub const MAX_ENTRIES_PER_ROW: usize = 16_384;
 pub struct Batch {
     written_s: i64,
     pub entries: Vec<Entry>,
+    /// What those notices have dealt with. Compaction drops it.
+    #[serde(skip)]
+    pub ended: Vec<(AgentId, Ended)>,
 }
 
-pub fn append(change: Change, entries: Vec<Entry>, now_s: i64) -> Change {
-    change.append(NOTICES, encode(entries, now_s))
+impl Batch {
+    pub fn new(entries: Vec<Entry>, written_s: i64) -> Self {
+        Self { written_s, entries, ended: Vec::new() }
+    }
+}
+
+pub fn append(change: Change, batch: &Batch) -> Change {
+    change.append(NOTICES, encode(batch))
 }
 
 pub fn decode(row: &Row) -> Result<Batch, Refusal> {
@@ -29,8 +40,9 @@ pub fn decode(row: &Row) -> Result<Batch, Refusal> {
     })?;
     let (runs, rest): (Vec<u32>, _) = postcard::take_from_bytes(rest).unwrap_or_default();
     batch.entries.iter_mut().zip(runs).for_each(|(entry, run)| entry.run = run);
-    let handovers: Vec<Handover> = postcard::from_bytes(rest).unwrap_or_default();
+    let (handovers, rest): (Vec<Handover>, _) = postcard::take_from_bytes(rest).unwrap_or_default();
     batch.entries.iter_mut().zip(handovers).for_each(|(entry, it)| entry.handover = it);
+    batch.ended = postcard::from_bytes(rest).unwrap_or_default();
     Ok(batch)
 }
 
@@ -46,7 +58,7 @@ impl Compaction {
     pub fn plan(oldest: &[Row], table: &Table, now_s: i64) -> Result<Self, Refusal> {
         let mut plan = Self::default();
         for row in oldest {
-            let Batch { written_s, mut entries } = decode(row)?;
+            let Batch { written_s, mut entries, .. } = decode(row)?;
             entries.retain(|entry| !table.is_superseded(entry));
             let is_full = plan.kept.len() + entries.len() > MAX_ENTRIES_PER_ROW;
             // The age is an absolute value, so that a row from a querier whose clock was ahead does
@@ -65,24 +77,21 @@ impl Compaction {
         match (self.keys.is_empty(), self.kept.is_empty()) {
             (true, _) => None,
             (false, true) => Some(deletes),
-            (false, false) => Some(append(deletes, self.kept, now_s)),
+            (false, false) => Some(append(deletes, &Batch::new(self.kept, now_s))),
         }
     }
 }
 
-/// The runs follow the batch, and the handovers follow those, since rows of earlier releases end sooner.
-fn encode(entries: Vec<Entry>, written_s: i64) -> Vec<u8> {
+/// The runs, the handovers and what has ended follow the batch, since rows of earlier releases end sooner.
+fn encode(batch: &Batch) -> Vec<u8> {
     let (runs, handovers): (Vec<_>, Vec<_>) =
-        entries.iter().map(|it| (it.run, it.handover)).unzip();
-    let row = (Batch { written_s, entries }, runs, handovers);
-    postcard::to_stdvec(&row).expect("a batch always encodes")
+        batch.entries.iter().map(|it| (it.run, it.handover)).unzip();
+    postcard::to_stdvec(&(batch, runs, handovers, &batch.ended)).expect("a batch always encodes")
 }
 
 #[cfg(test)]
 mod tests {
     use std::time::Instant;
-
-    use tallyproof_registry::AgentId;
 
     use super::*;
 
@@ -107,7 +116,7 @@ mod tests {
         };
         let row = |key: &str, written_s, entries| Row {
             key: key.into(),
-            value: encode(entries, written_s).into(),
+            value: encode(&Batch::new(entries, written_s)).into(),
             revision: 1,
         };
         let rows = [

@@ -2,6 +2,7 @@
 //! expires, when the host gives notice that it is on, when a receipt is heard from it, or for as
 //! long as its store should be open and is not. A restore ends every one, since it may have lost what did.
 
+mod ended;
 mod log;
 mod table;
 mod writer;
@@ -19,6 +20,8 @@ use tallyproof_presence::{Closures, Overdue};
 use tallyproof_registry::{AgentId, Registry};
 use tokio::sync::{mpsc, oneshot, watch};
 
+pub use self::ended::Ended;
+use self::ended::RecentlyEnded;
 use self::table::Table;
 pub use self::table::{Entry, Handover};
 use super::registry::Fleet;
@@ -40,6 +43,7 @@ pub struct Leases {
     /// How long a notice of switching off lasts.
     off_lease_s: u32,
     table: Mutex<Table>,
+    ended: Mutex<RecentlyEnded>,
     /// When the ledger was last restored, or found to be rolled back. 0 if never.
     restored_s: AtomicI64,
     reader: tokio::sync::Mutex<Reader>,
@@ -58,6 +62,7 @@ pub enum Request {
         agent: AgentId,
         notice: Notice,
         handover: Handover,
+        ended: Vec<Ended>,
         reply: oneshot::Sender<Result<Outcome, Refusal>>,
     },
     Heard {
@@ -100,6 +105,7 @@ impl Leases {
                 fleet,
                 off_lease_s,
                 table,
+                ended: Mutex::default(),
                 restored_s,
                 reader,
                 switched_off,
@@ -174,6 +180,7 @@ impl Leases {
         agent: AgentId,
         notice: Notice,
         handover: Handover,
+        ended: Vec<Ended>,
     ) -> Result<Outcome, Refusal> {
         let next_serial = self.table().next_serial(agent);
         // Serials only grow, so even a stale copy of the log is enough to refuse a lower one.
@@ -184,7 +191,7 @@ impl Leases {
         let busy =
             || Refusal::unavailable("too many notices are waiting here: try another querier");
         self.requests
-            .try_send(Request::Notice { agent, notice, handover, reply })
+            .try_send(Request::Notice { agent, notice, handover, ended, reply })
             .map_err(|_| busy())?;
         outcome.await.map_err(|_| busy())?
     }
@@ -198,6 +205,11 @@ impl Leases {
     /// See [`Entry::last_run`].
     pub fn last_run(&self, agent: AgentId) -> Option<u32> {
         self.table().get(agent).map(|it| it.last_run())
+    }
+
+    /// Whether a notice that reached this querier after `then` has ended this run, or listed it as open.
+    pub fn has_ended_since(&self, run: (AgentId, u32), then: Instant) -> bool {
+        self.ended().has_since(run, then)
     }
 
     /// Takes the turn of a check-in, which is saved with others in a few seconds. Returns the latest
@@ -353,6 +365,7 @@ impl Leases {
                 let rows = shared.ledger.scan(NOTICES, scan)?;
                 for row in &rows {
                     let (batch, now) = (log::decode(row)?, Instant::now());
+                    shared.ended().note(batch.ended, now);
                     let mut table = shared.table();
                     batch.entries.into_iter().for_each(|entry| table.merge(entry, now));
                 }
@@ -368,6 +381,10 @@ impl Leases {
             }
         }
         Ok(())
+    }
+
+    fn ended(&self) -> MutexGuard<'_, RecentlyEnded> {
+        self.ended.lock().expect("nothing panics while holding the ended runs")
     }
 
     fn turns(&self) -> MutexGuard<'_, BTreeMap<AgentId, (u32, Turn)>> {

@@ -9,7 +9,8 @@ use tallyproof_ledger::{Change, Scan};
 use tallyproof_registry::AgentId;
 use tokio::sync::mpsc;
 
-use super::log::{self, Compaction, MAX_ENTRIES_PER_ROW};
+use super::ended::Ended;
+use super::log::{self, Batch, Compaction, MAX_ENTRIES_PER_ROW};
 use super::table::Entry;
 use super::{Leases, MAX_WAITING, Outcome, Request, now_s};
 use crate::blocking::run_blocking;
@@ -24,6 +25,9 @@ const SAVE_TURNS_EVERY: Duration = Duration::from_secs(5);
 const COMPACT_EVERY: Duration = Duration::from_secs(10);
 /// Twice the rows that five queriers can write between two compactions.
 const ROWS_PER_COMPACTION: usize = 1000;
+
+/// What each host's notice has dealt with.
+type EndedBy<'a> = BTreeMap<AgentId, &'a [Ended]>;
 
 impl Leases {
     pub async fn write(self: Arc<Self>, inbox: mpsc::Receiver<Request>) {
@@ -41,13 +45,22 @@ impl Leases {
             self.turns().retain(|&agent, &mut (run, turn)| {
                 self.table().turning(agent, run, turn).map(|it| entries.push(it)).is_some()
             });
-            self.append(&entries, ledger_deadline()).await.ok();
+            self.append(&entries, &BTreeMap::new(), ledger_deadline()).await.ok();
         }
     }
 
-    async fn append(&self, entries: &[Entry], deadline: Instant) -> Result<(), Refusal> {
+    async fn append(
+        &self,
+        entries: &[Entry],
+        ended: &EndedBy<'_>,
+        deadline: Instant,
+    ) -> Result<(), Refusal> {
         for row in entries.chunks(MAX_ENTRIES_PER_ROW) {
-            self.ledger.change(log::append(Change::new(), row.into(), now_s()), deadline).await?;
+            let mut batch = Batch::new(row.into(), now_s());
+            for (&agent, runs) in row.iter().filter_map(|it| ended.get_key_value(&it.agent)) {
+                batch.ended.extend(runs.iter().map(|&it| (agent, it)));
+            }
+            self.ledger.change(log::append(Change::new(), &batch), deadline).await?;
         }
         Ok(())
     }
@@ -110,33 +123,34 @@ impl Leases {
         let deadline = ledger_deadline();
         self.ledger.sync(deadline).await?;
         self.read_new().await?;
-        let entries = self.entries(requests, running);
-        self.append(&Vec::from_iter(entries.values().copied()), deadline).await?;
+        let (entries, ended) = self.entries(requests, running);
+        self.append(&Vec::from_iter(entries.values().copied()), &ended, deadline).await?;
         self.read_new().await?;
         Ok(entries)
     }
 
     /// The entries to write, at most one for each host. A notice takes priority over the end of an
     /// earlier lease.
-    fn entries(
+    fn entries<'a>(
         &self,
-        requests: &[Request],
+        requests: &'a [Request],
         running: &BTreeMap<AgentId, Instant>,
-    ) -> BTreeMap<AgentId, Entry> {
+    ) -> (BTreeMap<AgentId, Entry>, EndedBy<'a>) {
         let (table, at_s) = (self.table(), now_s());
         let endings = running.iter().filter_map(|(&agent, &at)| table.ending(agent, at, at_s));
         let mut entries: BTreeMap<_, _> = endings.map(|entry| (entry.agent, entry)).collect();
+        let mut ended_by = EndedBy::new();
         for request in requests {
-            if let Request::Notice {
-                agent, notice: Notice { power, serial, run }, handover, ..
-            } = *request
+            if let Request::Notice { agent, ref notice, handover, ref ended, .. } = *request
+                && let Notice { power, serial, run } = *notice
                 && serial == table.next_serial(agent)
             {
                 let lease_s = if power == Power::Off { self.off_lease_s } else { 0 };
                 entries.insert(agent, Entry { agent, serial, at_s, lease_s, run, handover });
+                ended_by.insert(agent, ended);
             }
         }
-        entries
+        (entries, ended_by)
     }
 
     /// Compacts the log. Any querier could do this safely, but only the leader does, to avoid wasted
@@ -144,6 +158,7 @@ impl Leases {
     pub async fn compact(self: Arc<Self>) {
         loop {
             tokio::time::sleep(COMPACT_EVERY).await;
+            self.ended().forget_old(Instant::now());
             if !self.ledger.is_leader() {
                 continue;
             }

@@ -102,7 +102,8 @@ pub async fn notice(
         true => Handover::Due { run: notice.run, turn: claim.turn },
         false => Handover::NoSecret,
     };
-    let Outcome { taken, next_serial } = leases.submit(agent, notice, handover).await?;
+    let Outcome { taken, next_serial } =
+        leases.submit(agent, notice, handover, judged.ended.clone()).await?;
     if !taken {
         return Ok(wrong_serial(next_serial));
     }
