@@ -54,7 +54,7 @@ impl HuntAnswerer {
         let (sign, compiler) = (|text: &[u8]| key.sign(text), &mut Compiler::default());
         let host = Answerer { agent, sign: &sign, is_awaiting: &|fact| watcher.is_awaiting(fact) };
         for (from, datagram) in waiting.drain(..) {
-            responder.receive(now, (from, &datagram), host, compiler, out);
+            responder.receive((from, &datagram), host, compiler, out);
         }
         let begin = || BackgroundFetch::new(queriers.clone(), waker.clone(), Duration::ZERO);
         caller.listen(agent, rand::random);
@@ -63,7 +63,7 @@ impl HuntAnswerer {
         }
         let Some((fetch, asks)) = calling else { return };
         let Some(outcome) = fetch.poll(|_| {
-            let replies = answer_each(now, host, compiler, asks);
+            let replies = answer_each(host, compiler, asks);
             move |client: &Client| call(client, &replies)
         }) else {
             return;

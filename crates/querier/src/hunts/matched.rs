@@ -15,9 +15,8 @@ use utoipa::ToSchema;
 use super::stored::{Definition, time};
 use crate::monitors::event_log;
 use crate::refusal::Refusal;
+use crate::tables;
 
-/// All hunts' events, in one order.
-pub const MATCH_LOG: &str = "hunt-match-log";
 const HOSTS_PER_EVENT: usize = 1000;
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -97,5 +96,10 @@ pub fn log(
     }
     let event = |at| HuntEvent::new(hunt, registry, (batch, at), earlier + at as u64);
     let events = (0..batch.matches.len()).step_by(HOSTS_PER_EVENT).map(event);
-    event_log::append_to(MATCH_LOG, ledger, change, &events.collect::<Result<Vec<_>, _>>()?)
+    event_log::append_to(
+        tables::HUNT_MATCH_LOG,
+        ledger,
+        change,
+        &events.collect::<Result<Vec<_>, _>>()?,
+    )
 }

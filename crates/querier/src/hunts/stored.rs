@@ -3,24 +3,13 @@
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use tallyproof_api::hunts::{ClosedBecause, Closing, WaitFor};
-use tallyproof_hunts::{Batch, Counts, HuntId, Tags, Terms};
+use tallyproof_hunts::{Batch, Counts, HuntId, Patience, Tags, Terms};
 use tallyproof_ledger::{Change, Changed, Ledger, Revision, Row, Scan};
 
 use crate::deadlines::ledger_deadline;
 use crate::monitors::destination::Webhook;
 use crate::refusal::Refusal;
 use crate::{lists, tables};
-
-/// By the hunt's name.
-pub const HUNTS: &str = "hunts";
-/// The hosts that were in its scope when it started, packed, by its ID.
-pub const HOSTS: &str = "hunt-hosts";
-/// Its answers, packed, by its ID and their number. No number is left out, and no row changes.
-pub const BATCHES: &str = "hunt-batches";
-/// How far its webhook has got, by its ID.
-pub const TOLD: &str = "hunt-webhooks";
-/// An empty row for each hunt that has expired and still has batches, by its ID.
-pub const EXPIRED: &str = "expired-hunts";
 
 const DELETED_AT_ONCE: usize = 64;
 
@@ -31,6 +20,7 @@ pub struct Definition {
     pub tags: Tags,
     pub for_s: u32,
     pub wait_for: WaitFor,
+    pub patience: Patience,
     pub started_by: String,
     pub webhook: Option<Webhook>,
     /// Its page in the console, so that a call to the webhook is the same whichever querier makes it.
@@ -57,7 +47,7 @@ pub struct Told {
 impl Definition {
     /// From this querier's copy.
     pub fn named(ledger: &Ledger, name: &str) -> Result<Option<Self>, Refusal> {
-        ledger.get(HUNTS, name)?.as_ref().map(Self::of).transpose()
+        ledger.get(tables::HUNTS, name)?.as_ref().map(Self::of).transpose()
     }
 
     /// A 404 only if it is certain that there is none.
@@ -71,7 +61,7 @@ impl Definition {
     }
 
     pub fn all(ledger: &Ledger) -> Result<Vec<Self>, Refusal> {
-        ledger.scan(HUNTS, Scan::default())?.iter().map(Self::of).collect()
+        ledger.scan(tables::HUNTS, Scan::default())?.iter().map(Self::of).collect()
     }
 
     fn of(row: &Row) -> Result<Self, Refusal> {
@@ -92,8 +82,18 @@ impl Definition {
     }
 
     /// Adds this row to a change, which fails if the row has changed since it was read.
-    pub fn write(&self, change: Change) -> Change {
-        change.expect(HUNTS, &self.name, self.revision).put(HUNTS, &self.name, tables::encode(self))
+    pub fn write(&self, mut change: Change) -> Change {
+        if self.wait_for == WaitFor::AllHosts && self.final_counts.is_none() {
+            change = match self.closed {
+                None => change.put(tables::OPEN_HUNTS, &self.name, ""),
+                Some(_) => change.delete(tables::OPEN_HUNTS, &self.name),
+            };
+        }
+        change.expect(tables::HUNTS, &self.name, self.revision).put(
+            tables::HUNTS,
+            &self.name,
+            tables::encode(self),
+        )
     }
 
     /// `by` is whoever stops it.
@@ -106,7 +106,7 @@ impl Definition {
         self.closed = Some(Closing { because, at: time(now_s(ledger)), by: by.map(Into::into) });
         let change = by.map_or_else(Change::new, |by| tables::audited(by, "hunt.stop", &self.name));
         let change = lists::release(ledger, change, &self.id().to_string(), &self.terms.lists)?;
-        Ok(ledger.change(self.write(change), ledger_deadline()).await?)
+        tables::once::commit(ledger, self.write(change)).await
     }
 }
 
@@ -116,16 +116,18 @@ pub fn batch_key(hunt: HuntId, number: usize) -> String {
 
 /// A batch that is known to have been saved.
 pub fn read_batch(ledger: &Ledger, hunt: HuntId, number: usize) -> Result<Batch, Refusal> {
-    let row = ledger.get(BATCHES, &batch_key(hunt, number))?;
+    let row = ledger.get(tables::HUNT_BATCHES, &batch_key(hunt, number))?;
     tables::unpack(&row.ok_or_else(|| Refusal::not_found("the hunt has just expired"))?)
 }
 
 /// Deletes some more of the rows of a hunt that has expired.
 pub async fn clear_away(ledger: &Ledger, id: &str) -> Result<(), Refusal> {
     let scan = Scan { prefix: id.into(), limit: DELETED_AT_ONCE, ..Scan::default() };
-    let change = match &ledger.scan(BATCHES, scan)?[..] {
-        [] => Change::new().delete(TOLD, id).delete(EXPIRED, id),
-        rows => rows.iter().fold(Change::new(), |change, row| change.delete(BATCHES, &row.key)),
+    let change = match &ledger.scan(tables::HUNT_BATCHES, scan)?[..] {
+        [] => Change::new().delete(tables::HUNT_WEBHOOKS, id).delete(tables::EXPIRED_HUNTS, id),
+        rows => rows
+            .iter()
+            .fold(Change::new(), |change, row| change.delete(tables::HUNT_BATCHES, &row.key)),
     };
     Ok(ledger.change(change, ledger_deadline()).await.map(drop)?)
 }

@@ -12,7 +12,7 @@ use tallyproof_ledger::Change;
 
 use super::matched::HuntEvent;
 use super::shelf::Shelf;
-use super::stored::{Definition, TOLD, Told, read_batch};
+use super::stored::{Definition, Told, read_batch};
 use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
 use crate::monitors::webhook::{TIMEOUT, Webhooks, slack};
@@ -48,16 +48,17 @@ async fn attempt(
     hunt: &Definition,
 ) -> Result<Option<Told>, Refusal> {
     let (ledger, id, key) = (&shelf.ledger, hunt.id(), hunt.id().to_string());
-    let row = ledger.get(TOLD, &key)?;
+    let row = ledger.get(tables::HUNT_WEBHOOKS, &key)?;
     let Told { matches: told, .. } =
         row.as_ref().map(tables::decode).transpose()?.unwrap_or_default();
-    let is_all_told = hunt.final_counts.is_some_and(|it| it.matched <= told);
+    let is_all_told =
+        hunt.final_counts.is_some_and(|it| it.matched <= told && !hunt.patience.until_no);
     let Some(webhook) = hunt.webhook.as_ref().filter(|_| !is_all_told) else { return Ok(None) };
     let find = move |it: &Results| it.batch_with_match(told);
     let Some((batch, skipped)) = shelf.load(hunt).await?.read(find).await else { return Ok(None) };
     // A leader that was paused must not repeat what its successor has delivered long since.
     ledger.sync(ledger_deadline()).await?;
-    if ledger.get(TOLD, &key)? != row {
+    if ledger.get(tables::HUNT_WEBHOOKS, &key)? != row {
         return Ok(None);
     }
 
@@ -72,7 +73,9 @@ async fn attempt(
         Ok(()) => Told { matches: payload.data.count, error: None },
         Err(error) => Told { matches: told, error: Some(error) },
     };
-    let change = Change::new().expect(TOLD, &key, row.map(|it| it.revision));
-    ledger.change(change.put(TOLD, &key, tables::encode(&told)), ledger_deadline()).await?;
+    let change = Change::new().expect(tables::HUNT_WEBHOOKS, &key, row.map(|it| it.revision));
+    ledger
+        .change(change.put(tables::HUNT_WEBHOOKS, &key, tables::encode(&told)), ledger_deadline())
+        .await?;
     Ok(Some(told))
 }

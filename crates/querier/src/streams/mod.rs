@@ -22,14 +22,8 @@ pub use self::cursor::Cursor;
 use crate::access::sensitive::{self, Hidden};
 use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
-<<<<<<< HEAD
+use crate::hunts::matched::HuntEvent;
 use crate::monitors::event_log::LoggedEvent;
-||||||| 9816bd34
-use crate::monitors::event_log::{EVENT_LOG, LoggedEvent};
-=======
-use crate::hunts::matched::{HuntEvent, MATCH_LOG};
-use crate::monitors::event_log::{EVENT_LOG, LoggedEvent};
->>>>>>> draft
 use crate::refusal::Refusal;
 use crate::tables::{self, AUDIT, AuditEntry, EVENT_LOG};
 
@@ -76,13 +70,14 @@ pub async fn read(
             (event.payload.timestamp, Content::Event(event))
         }),
         Stream::Hunts => {
-            let lines = rows(ledger, stream, MATCH_LOG, start, limit, |event: HuntEvent| {
-                (event.payload.timestamp, Content::Hunt(event))
-            })?;
+            let lines =
+                rows(ledger, stream, tables::HUNT_MATCH_LOG, start, limit, |event: HuntEvent| {
+                    (event.payload.timestamp, Content::Hunt(event))
+                })?;
             // Like the hunt itself, it shows only what three disks have.
             let newest = Scan { limit: 1, reverse: true, ..Scan::default() };
             if !lines.is_empty()
-                && let Some(row) = ledger.scan(MATCH_LOG, newest)?.pop()
+                && let Some(row) = ledger.scan(tables::HUNT_MATCH_LOG, newest)?.pop()
             {
                 ledger.await_saved(row.revision, ledger_deadline()).await?;
             }

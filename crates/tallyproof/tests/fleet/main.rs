@@ -9,6 +9,7 @@ mod clones;
 mod departing_admins;
 mod enrolment;
 mod failover;
+mod following_sweeper;
 mod forgers;
 mod forgetting;
 mod fresh_facts;

@@ -32,6 +32,7 @@ use crate::http::state::AppState;
 use crate::hunts::report::{self, FleetNow};
 use crate::hunts::rows::{Matches, WhichRows};
 use crate::hunts::shelf::{Loaded, Shelf};
+use crate::hunts::start::Started;
 use crate::hunts::stored::Definition;
 use crate::hunts::{calls, start};
 use crate::overlay::Overlay;
@@ -43,7 +44,7 @@ pub const MAX_CALL_BYTES: usize = 2 * MAX_REPLY_BYTES + 1024;
 const NAME: &str = "a hunt's name";
 /// Rows are streamed in chunks of about this size, since a whole fleet's may be gigabytes.
 const CHUNK_BYTES: usize = 256 << 10;
-const COLUMNS: &str = "host,store,region,answered_at,signed,error,value\r\n";
+const COLUMNS: &str = "host,store,region,answered_at,signed,partial,error,value\r\n";
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -162,7 +163,7 @@ pub async fn list(
 
 /// Start a hunt
 ///
-/// Each host that is in its scope now answers once: at once if it is running, or else when it
+/// Each host that is in its scope now answers: at once if it is running, or else when it
 /// returns. The same request again changes nothing, and another under that name gets 409, as does
 /// one beyond 256 open hunts. Needs the analyst role, or the admin role for a webhook, and the right
 /// to any sensitive fact that it reads. It is in the audit log.
@@ -178,9 +179,14 @@ pub async fn begin(
     Body(new): Body<NewHunt>,
 ) -> Result<Json<Hunt>, Refusal> {
     check_name(NAME, &name)?;
-    let Definition { webhook, .. } =
-        start::start(&hunts.shelf, (&overlay, config.console_url()), &token, (&name, new)).await?;
-    Ok(Json(Hunt { secret: webhook.map(|it| it.secret), ..hunts.describe(&name).await? }))
+    let fleet = (&hunts.shelf, hunts.snapshot().await?);
+    let started = start::start(fleet, (&overlay, config.console_url()), &token, (&name, new));
+    Ok(Json(match started.await? {
+        Started::Now(hunt) => *hunt,
+        Started::Earlier(earlier) => {
+            Hunt { secret: earlier.webhook.map(|it| it.secret), ..hunts.describe(&name).await? }
+        }
+    }))
 }
 
 /// Describe a hunt
@@ -274,7 +280,8 @@ pub async fn values(
 /// Export a hunt's matches
 ///
 /// One row for each, in the order of saving, with `host`, `store`, `region`, `answered_at` and
-/// `value`, and an `error` if it has no value. The first 512 have a `proof`, for `tallyproof verify`.
+/// `value`, `partial` if that list may lack items, and an `error` if it has no value.
+/// The first 512 have a `proof`, for `tallyproof verify`.
 /// Needs the right to any sensitive fact that `select` reads.
 #[utoipa::path(get, path = "/v1/hunts/{name}/rows", tag = "hunts", operation_id = "hunt_rows",
     params(("name" = String, Path), WhichFormat, WhichRows),
@@ -327,10 +334,11 @@ impl RowFormat {
             to.push(b'\n');
             return Ok(());
         }
-        let Row { host, store, region, answered_at, value, error, proof, .. } = row;
+        let Row { host, store, region, answered_at, value, partial, error, proof, .. } = row;
         let text = serde_json::from_str(value.get()).unwrap_or_else(|_| value.get().to_string());
         let (signed, error) = (proof.is_some().to_string(), error.clone().unwrap_or_default());
-        let cells = [host, store, region, answered_at, &signed, &error, &text];
+        let cells =
+            [host, store, region, answered_at, &signed, &partial.to_string(), &error, &text];
         let mut csv = csv::WriterBuilder::new().terminator(csv::Terminator::CRLF).from_writer(to);
         csv.write_record(cells.map(|it| not_formula(it)))?;
         csv.flush()
