@@ -24,7 +24,7 @@ pub use node::{Datagram, MAX_DATAGRAM_BYTES, Node, Outbox, Time};
 pub use querier::{
     Asked, Claim, Collected, Copies, Cores, EarlierMatches, Event, FlowHealth, Health, LATE_WITHIN,
     LastHeard, Late, Load, Overloaded, Pace, PathChanges, PathState, Progress, Querier, Reach,
-    Scope, Scoping, Terms, Ticket, TooCostly, Topology,
+    Scope, Scoping, Terms, Ticket, Timeline, TooCostly, Topology,
 };
 pub use relay::{Contact, Relay};
 pub use replay_window::is_same_run;

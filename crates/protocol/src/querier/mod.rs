@@ -52,6 +52,7 @@ pub use self::{
     progress::Progress,
     queue::Ticket,
     scope::{Scope, Scoping, TooCostly},
+    sweep::Timeline,
     takeover::{Claim, Copies, Reach},
     topology::Topology,
 };
@@ -478,6 +479,7 @@ impl Querier {
         let in_part = |&part: &usize| sweep.receipts.counts_in(part..part + 1).unheard;
         let not_awaited: u32 = collected.parts_not_awaited.iter().map(in_part).sum();
         let slowest_store = sweep.slowest_store(query);
+        collected.timeline = sweep.timeline(now, query, slowest_store);
         let is_spoiled = collected.is_spoiled(not_awaited);
         collected.obstacle = blame::find_obstacle(sweep, &query.request.scope, &self.fleet);
         let is_refused = sweep.judge(now, index, is_spoiled, &mut self.fleet)

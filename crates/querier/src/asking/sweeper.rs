@@ -565,6 +565,7 @@ impl Sweeper {
         let fleet = self.fleet.clone();
         let outsiders = known.outsiders.take().unwrap_or(outsiders);
         let presence = self.standing.presence.clone();
+        let timeline = serde_json::json!(collected.timeline);
         let conclude = move || {
             let doubted = doubts.hosts().collect();
             let mut warnings = Vec::from_iter(known.apply(&mut collected));
@@ -594,6 +595,7 @@ impl Sweeper {
             )
         };
         let (swept, followed) = run_blocking(conclude).await;
+        tracing::info!(id = %swept.counted.answer.id, %timeline, "collected");
         self.late.follow(followed, late);
         passed_on.await;
         Ok(swept)

@@ -22,7 +22,7 @@ use tallyproof_sketch::{
 use super::{
     blame::{EarlierMatches, Missing, Present},
     scope::Scope,
-    sweep::{Named, Presence, Receipts},
+    sweep::{Named, Presence, Receipts, Timeline},
 };
 use crate::wire::Seats;
 
@@ -50,6 +50,7 @@ pub struct Collected {
     pub(super) complete: bool,
     pub(super) direct_path: DirectPath,
     pub(super) waited_for: WaitedFor,
+    pub timeline: Timeline,
     /// Whether the querier was frozen in the sweep, or ended it early.
     pub was_interrupted: bool,
     pub(super) proofs: Vec<Proof>,
@@ -122,6 +123,7 @@ impl Collected {
             complete: false,
             direct_path: DirectPath::default(),
             waited_for: WaitedFor::default(),
+            timeline: Timeline::default(),
             was_interrupted: false,
             proofs: Vec::new(),
             suspected_relays: Vec::new(),

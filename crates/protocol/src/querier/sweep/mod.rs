@@ -24,6 +24,7 @@ mod routes;
 mod survey;
 mod testimony;
 mod texts;
+mod timeline;
 
 use std::{
     collections::{BTreeSet, HashSet},
@@ -46,6 +47,7 @@ use self::{
     routes::Orders,
     survey::{ROUTES_TO_RELAY, Survey},
     texts::Texts,
+    timeline::Milestones,
 };
 pub use self::{
     load::Busy,
@@ -53,6 +55,7 @@ pub use self::{
     receipts::{Absences, Presence, Presences, Receipts},
     testimony::CHECKED_HOSTS,
     texts::Named,
+    timeline::Timeline,
 };
 use super::{
     Topology,
@@ -110,6 +113,7 @@ pub struct OpenSweep {
     /// The parts that may have more orders to send. News puts a part back on this list and on `short`.
     lacking: Vec<usize>,
     survey: Survey,
+    milestones: Milestones,
     lag: Lag,
     asked_ahead: usize,
     /// The time over which the flows start.
@@ -232,6 +236,7 @@ impl OpenSweep {
             asked_ahead: 0,
             spread,
             survey: Survey::default(),
+            milestones: Milestones::default(),
             lag: Lag::default(),
             median_trip,
             tolerated,
@@ -263,6 +268,7 @@ impl OpenSweep {
         out: &mut Outbox,
     ) {
         let topology = Arc::clone(&self.receipts.topology);
+        self.note_milestones(now);
         let survey = Survey::new(now, &self.flows, self.signed.sweep.serial.number);
         // Only the scouts were repeated, so the silence of the others has said little so far.
         if std::mem::replace(&mut self.survey, survey).is_stalled && !survey.is_stalled {
