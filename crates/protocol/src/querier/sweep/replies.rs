@@ -134,6 +134,7 @@ impl OpenSweep {
     }
 
     fn hear(&mut self, arrival: &Arrival, new: &Opened, fleet: &mut FleetState) {
+        let is_lagging = self.is_lagging();
         let (at, part, flow) = (arrival.at, new.part, &mut self.flows[new.part]);
         let seats = new.seats | (arrival.aggregate.seats & self.receipts.bypassed[part]);
         let back = seats & self.receipts.seats(part, Presence::Away);
@@ -149,17 +150,17 @@ impl OpenSweep {
             _ => seats,
         };
         flow.carriers.credit(&arrival.route, contested.len());
-        let is_very_late = seats.len() <= TUNING.few_hosts && flow.is_very_late(at);
+        let is_very_late = flow.is_very_late(at);
         let is_working = flow.lacks_bulk() && !(seats & flow.expected).is_empty();
         let had_most = flow.sample.is_some();
         // The wary patience already covers hosts that are only a little slow.
         let is_covered =
             fleet.is_wary(at) && at < flow.late_at(TUNING.wary_patience - TUNING.longest_pause);
-        // Hosts that are late together are behind a queue.
-        let is_alone = flow.expected.len() <= TUNING.few_hosts;
+        // Hosts that are late together are behind a queue, unless they alone are that far behind.
+        let is_slow = flow.expected.len() <= TUNING.few_hosts || (is_very_late && !is_lagging);
         flow.hear(at, seats);
         let learned = fleet.hear(at, self.receipts.topology.parts[part].id, seats);
-        if is_alone && !is_covered {
+        if is_slow && !is_covered {
             learned.note_slow(at, seats & flow.overdue, is_very_late);
         }
 
@@ -183,8 +184,10 @@ impl OpenSweep {
 }
 
 impl Flow {
-    /// Whether a straggler that comes now would have no time for a second trip.
+    /// Whether a host that comes now is so far behind most of its part that it has no time for a second trip.
     pub(super) fn is_very_late(&self, now: Time) -> bool {
-        !self.lacks_bulk() && now + TUNING.longest_pause > self.bulk_at + TUNING.long_patience
+        let most_at = self.due_at().max(self.outlook.asked_at + self.sample.unwrap_or_default());
+        let is_straggler = self.sample.is_some() || self.expected.len() <= TUNING.few_hosts;
+        is_straggler && now + TUNING.longest_pause > most_at + TUNING.long_patience
     }
 }
