@@ -74,7 +74,9 @@ pub async fn start(
     timeout(NEWEST_WITHIN, newest).await.ok();
     let mut prompt = Prompt::new(&terms.expression, <_>::default());
     prompt.options.lists.clone_from(&terms.lists);
-    let lists = lists::for_sweep(ledger, &prompt).await.ok_or_else(lists_are_changing)?;
+    let lists = lists::for_sweep(ledger, &prompt, ledger_deadline())
+        .await
+        .ok_or_else(lists_are_changing)?;
     let scope = overlay.scope((prompt.expression, lists), &token.name).await?;
 
     let mut definition = Definition {

@@ -44,7 +44,6 @@ mod regaining;
 mod relay_addresses;
 mod releases;
 mod replay;
-mod report;
 mod restore;
 mod restored_access;
 mod restored_choices;

@@ -108,8 +108,10 @@ impl Upkeep {
             7 => {
                 let report =
                     Report { relay: RelayId(99), witnesses: Vec::new(), signature: Bytes([0; 64]) };
-                let (proof, since) =
-                    (Proof { query_digest: Bytes([0; 32]), report }, jiff::Timestamp::now());
+                let (proof, since) = (
+                    Proof { query_digest: Bytes([0; 32]), later_digests: <_>::default(), report },
+                    jiff::Timestamp::now(),
+                );
                 let row =
                     json!({ "relay": name, "since": since, "found_by": "q1", "proof": proof });
                 plant(rig, "quarantine", &name, row);

@@ -87,7 +87,10 @@ fn a_run_without_leave_that_only_the_last_sweeper_heard_is_reported_by_the_succe
     pair.lose_the_sweeper();
     let answer = pair.claimed_answer();
     assert_eq!((answer.interval, answer.failed_count), (Some([0, 1]), 1));
-    assert_eq!(pair.world.querier.take_strays().into_keys().collect::<std::collections::BTreeSet<_>>(), BTreeSet::from([(AgentId(7), 0)]));
+    assert_eq!(
+        pair.world.querier.take_strays().into_keys().collect::<std::collections::BTreeSet<_>>(),
+        BTreeSet::from([(AgentId(7), 0)])
+    );
 }
 
 #[test]
