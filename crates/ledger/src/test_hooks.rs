@@ -2,7 +2,7 @@
 
 use crate::consensus::Command;
 use crate::leader::Task;
-pub use crate::link_filter::LinkFilter;
+pub use crate::link_filter::{Arrival, LinkFilter};
 use crate::peers::{Hello, Reply, Request};
 use crate::record::Packed;
 use crate::store::Piece;

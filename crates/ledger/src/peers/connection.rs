@@ -7,7 +7,7 @@ use rustls::AlertDescription::NoApplicationProtocol;
 use rustls::Error::AlertReceived;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
@@ -16,15 +16,19 @@ use super::message::{Hello, Machine};
 use super::{PeerTls, patience, tls};
 #[cfg(feature = "test-hooks")]
 use crate::link_filter::FilteredConnection;
-use crate::wire;
+use crate::{Config, NodeId, wire};
 
 const MAX_MESSAGE_BYTES: usize = 64 << 20;
 /// A longer message moves in parts of this size, so that a slow link can be told from a dead one.
 const PART_BYTES: usize = 32 << 10;
 
+trait Socket: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Socket for T {}
+
 pub struct Connection {
     /// Boxed, as is its handshake, or every future that may call a peer would hold several of them.
-    stream: Box<TlsStream<TcpStream>>,
+    stream: Box<TlsStream<Box<dyn Socket>>>,
     /// `None` before the hellos, and for an operator.
     peer: Option<(Machine, Arc<Ages>)>,
     #[cfg(feature = "test-hooks")]
@@ -33,16 +37,40 @@ pub struct Connection {
 
 impl Connection {
     pub async fn dial(address: &str, tls: &PeerTls) -> io::Result<Connection> {
+        Connection::dial_through(address, tls, |socket| Box::new(socket)).await
+    }
+
+    /// Dials a querier, through any link filter.
+    pub async fn dial_peer(address: &str, config: &Config, peer: NodeId) -> io::Result<Connection> {
+        #[cfg(feature = "test-hooks")]
+        if let Some(filter) = &config.link_filter
+            && let [Some(mut out), Some(mut back)] = [(); 2].map(|()| filter.clone().stream(peer))
+        {
+            // TCP's own handshake.
+            tokio::time::sleep_until(out(1).into()).await;
+            tokio::time::sleep_until(back(1).into()).await;
+            let delayed = |socket| Box::new(crate::link_filter::delayed(socket, [out, back])) as _;
+            return Connection::dial_through(address, &config.tls, delayed).await;
+        }
+        _ = peer;
+        Connection::dial(address, &config.tls).await
+    }
+
+    async fn dial_through(
+        address: &str,
+        tls: &PeerTls,
+        wrap: impl FnOnce(TcpStream) -> Box<dyn Socket>,
+    ) -> io::Result<Connection> {
         let socket = TcpStream::connect(address).await?;
         tune(&socket)?;
         let name = tls::NAME.try_into().expect("the name is a constant");
-        let handshake = Box::pin(tls.connector.connect(name, socket));
+        let handshake = Box::pin(tls.connector.connect(name, wrap(socket)));
         Connection::over(handshake.await.map_err(explain)?.into())
     }
 
     pub async fn accept(socket: TcpStream, tls: &PeerTls) -> io::Result<Connection> {
         tune(&socket)?;
-        Connection::over(tls.acceptor.accept(socket).await?.into())
+        Connection::over(tls.acceptor.accept(Box::new(socket) as _).await?.into())
     }
 
     /// Connects as an operator does, and not as a querier.
@@ -58,7 +86,7 @@ impl Connection {
     }
 
     #[cfg(feature = "test-hooks")]
-    pub fn apply_link_filter(&mut self, config: &crate::Config, peer: crate::NodeId) {
+    pub fn apply_link_filter(&mut self, config: &Config, peer: NodeId) {
         self.filtered = config
             .link_filter
             .clone()
@@ -124,7 +152,7 @@ impl Connection {
         Ok(frame)
     }
 
-    fn over(stream: TlsStream<TcpStream>) -> io::Result<Connection> {
+    fn over(stream: TlsStream<Box<dyn Socket>>) -> io::Result<Connection> {
         // Releases of format 1 name no protocol, and TLS lets that pass.
         if stream.get_ref().1.alpn_protocol().is_none() {
             return Err(io::Error::other(OtherFormat::Earlier));

@@ -149,7 +149,7 @@ impl Peers {
         // TCP's handshake is one round trip. TLS and the hellos are two more.
         #[cfg(feature = "test-hooks")]
         crate::link_filter::travel(self.config.link_filter.as_ref(), to, 2).await;
-        let dialled = Connection::dial(&address, &self.config.tls).await;
+        let dialled = Connection::dial_peer(&address, &self.config, to).await;
         match dialled.as_ref().err().and_then(|error| error.get_ref()?.downcast_ref()) {
             Some(&format) => self.known().other_formats.insert(to, format),
             None => self.known().other_formats.remove(&to),

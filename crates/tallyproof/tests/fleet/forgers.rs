@@ -40,7 +40,7 @@ fn pass_on_strangers(rig: &mut Rig, relay: Arc<StandIn>) {
             let route = [0, 7].map(RelayId).into_iter().collect();
             let content: Content = match signed.extent() {
                 Some(_) if !relay.is_hostile.load(Relaxed) => {
-                    Content::Rejected { query: 0, report }
+                    Content::Rejected { query: 0.into(), report }
                 }
                 _ => Content::Witnesses { query: 0.into(), report },
             };
