@@ -28,6 +28,8 @@ pub enum Role {
 pub struct Reading {
     pub name: String,
     pub role: Role,
+    /// `None` while it is down.
+    pub pid: Option<u32>,
     pub usage: Usage,
     /// Shared pages are divided among those who share them.
     pub memory_bytes: u64,
@@ -45,6 +47,7 @@ impl Reading {
         Self {
             name: name.into(),
             role,
+            pid: None,
             usage,
             memory_bytes,
             store_bytes,

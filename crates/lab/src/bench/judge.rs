@@ -31,6 +31,7 @@ use crate::{
 
 #[derive(Default, Serialize)]
 pub(super) struct Outcome {
+    pub id: Option<String>,
     pub at_s: f64,
     pub wait_s: f64,
     /// Until the first progress with nine tenths of the hosts that should be running. `None` if the
@@ -164,7 +165,7 @@ impl Judge<'_> {
         }
         (outcome.count, outcome.interval, outcome.exact) =
             (answer.count, answer.interval, answer.exact);
-        outcome.waited_for = answer.waited_for;
+        (outcome.id, outcome.waited_for) = (Some(answer.id.to_string()), answer.waited_for);
         (outcome.witnesses, outcome.unheard_count) = (answer.witnesses, Some(answer.unheard_count));
         outcome.estimate = answer.estimate;
         outcome.named_relays.clone_from(&answer.named_relays);

@@ -162,6 +162,35 @@ fn monitors_due_every_second_leave_room_for_every_question_and_are_deleted_after
 }
 
 #[test]
+fn the_benchmark_ends_with_a_short_table_of_where_every_questions_time_went() {
+    let (rig, mut command) = (start(), Command::new(LAB));
+    let file = rig.dir.path().join("report.json");
+    command.args("bench --attach --phases --idle-s 0 --questions 10 --rate 120 --dir".split(' '));
+    let output = command.arg(rig.dir.path()).arg("--json").arg(&file).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let printed = String::from_utf8(output.stdout).unwrap();
+    let table = printed.rsplit_once("\n\n").unwrap().1;
+    assert!(table.len() < 1400 && table.contains("90% heard"), "{printed}");
+
+    let report: Value = serde_json::from_slice(&std::fs::read(file).unwrap()).unwrap();
+    let (phases, answered) = (&report["phases"], list(&report["outcomes"]).iter());
+    assert_eq!(phases["timed"], answered.filter(|it| it["id"].is_string()).count(), "{printed}");
+    let ends_ms = |name: &str| {
+        let phase = list(&phases["phases"]).iter().find(|it| it["name"] == name);
+        phase.unwrap()["ends_ms"][0].as_f64().unwrap()
+    };
+    let trip_ms = phases["limit"]["trip_ms"].as_f64().unwrap();
+    assert!(trip_ms > 0.0 && ends_ms("50% heard") >= ends_ms("queue") + trip_ms, "{printed}");
+    assert!(ends_ms("saving") > ends_ms("last witness"), "{printed}");
+    let rows = list(&phases["activity"]["rows"]).iter();
+    let [queriers, agents] = ["queriers", "agents' pools"].map(|name| {
+        let row = rows.clone().find(|it| it["name"] == name).unwrap();
+        row["computing"].as_f64().unwrap() + row["sending"].as_f64().unwrap()
+    });
+    assert!(queriers > 0.0 && agents > 0.0, "{printed}");
+}
+
+#[test]
 fn a_drill_strikes_heals_and_ends_with_a_row_for_each_kind() {
     let rig = start();
     let mut drill = Command::new(LAB);
