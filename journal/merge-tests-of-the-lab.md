@@ -38,3 +38,7 @@ The tests in `late.rs`, `progress.rs` and `own_trouble.rs` find the sweeper in t
 - Groups were compared with the truth by size. Now every match must be in its own value's group. An answer that was not saved does not show that, so its groups are still compared by size.
 - In the scoreboard, killing the sweeper no longer skips the wait for a successor. So `fleet/`'s scene of a new sweeper is harder than it was.
 - `check` verifies evidence that names a newer registry at the end of its run, since the queriers now make versions by themselves.
+
+## No longer expected to fail
+
+- `witnesses_outlast_bursts_on_the_only_honest_route`

@@ -167,8 +167,6 @@ mod tests {
 
     /// One of its four routes is honest, and loses every repeat of the request.
     #[test]
-    // Known bug (degraded): journal/bugs/72-stores-with-an-honest-route.md
-    #[should_panic(expected = "3 of 12 hosts said that they match, but no witness")]
     fn witnesses_outlast_bursts_on_the_only_honest_route() {
         assert_kept(FleetProfile::Uniform, 10_100_764);
     }
