@@ -84,12 +84,6 @@ fn add_messages(samples: &mut Samples, examples: &Examples, version: u8) {
     }
 }
 
-fn add_secret_kind(samples: &mut Samples, _: &Examples, kind: Kind) {
-    let mut datagram = Vec::new();
-    link().write_secret(&mut datagram, kind, 0x0a0b_0c0d, &"a message");
-    samples.bytes(format!("{kind:?}: its encryption"), &datagram);
-}
-
 fn add_kind<T>(samples: &mut Samples, examples: &Examples, kind: Kind)
 where
     T: Serialize + DeserializeOwned + Debug + PartialEq,
