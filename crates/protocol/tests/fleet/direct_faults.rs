@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tallyproof_protocol::{
     Time, Topology,
-    wire::{Kind, Request, ToAgent},
+    wire::{FromAgent, Kind, Request, ToAgent},
 };
 use tallyproof_registry::{QuerierEntry, direct_address};
 use tallyproof_sketch::{Answer, Doubt, HostCounts, Status};
@@ -356,4 +356,44 @@ fn a_hidden_host_that_is_back_alone_is_counted_though_its_first_call_is_lost() {
         is_direct(it) && it.to() == host && *first_at.get_or_insert(it.now) == it.now
     });
     assert_exactly(&world.ask("n < 1"), 1);
+}
+
+/// An agent sends only its first two replies in several copies, so later ones are often lost.
+#[test]
+fn a_hidden_host_that_is_just_back_is_counted_by_its_reply_to_the_call() {
+    let mut world = lossless_fleet(19);
+    world.unplug(|n| n < 1);
+    (0..2).for_each(|_| _ = world.ask("n < 0"));
+    world.wait(3);
+    world.heal();
+    hide(&mut world, |n| n < 1);
+    let (host, mut receipts) = (world.agent_port(0), 0);
+    world.drop_if(move |it| {
+        let is_receipt = matches!(it.message(Kind::FromAgent), Some(FromAgent::Receipt { .. }));
+        receipts += usize::from(it.from == host && is_receipt);
+        it.from == host && is_receipt && receipts > 1
+    });
+    assert_exactly(&world.ask("n < 1"), 1);
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_how_often_relays_can_hide_a_host_that_is_just_back() {
+    for (hosts, draws) in [(1, 4000), (5, 1000)] {
+        let mut world = World::with_stores(120, 12, 12, 3, 20);
+        open_quickly(&mut world);
+        let is_too_low = |_: &_| {
+            world.heal();
+            world.unplug(move |n| n < hosts);
+            for _ in 0..3 {
+                world.ask("n < 0");
+                world.wait(3);
+            }
+            world.heal();
+            hide(&mut world, move |n| n < hosts);
+            let answer = world.ask(&format!("n < {hosts}"));
+            answer.status == Status::Verified && answer.count != Some(hosts as u64)
+        };
+        println!("{hosts} back: {} of {draws} are too low", (0..draws).filter(is_too_low).count());
+    }
 }
