@@ -24,6 +24,13 @@ pub enum Extent {
     Fleet,
 }
 
+/// The finding that the relays leave out a fifth of the fleet, and that fewer questions would not bring it.
+#[derive(Clone, Copy)]
+pub struct Hiding {
+    /// How many hosts they did bring.
+    pub heard: usize,
+}
+
 #[derive(Default)]
 pub struct Overload {
     /// By stage, until when the fleet is working off what brought it there.
@@ -32,6 +39,8 @@ pub struct Overload {
     kept_up_at: Time,
     /// Whether answers are known to be spoiled by something other than the load.
     is_ruled_out: bool,
+    /// While it stands, no lateness is put down to the load.
+    hiding: Option<Hiding>,
     /// Who was late, when that last spoiled an answer.
     pub extent: Extent,
 }
@@ -39,6 +48,9 @@ pub struct Overload {
 impl Overload {
     /// What has been sent since a reply that is this late is in the same queue, unless a later sweep has kept up.
     pub fn note(&mut self, now: Time, started_at: Time, stage: Stage, lag: Duration) {
+        if self.hiding.is_some() {
+            return;
+        }
         let stage = if started_at < self.kept_up_at { Stage::Late } else { stage };
         for until in &mut self.until[..=stage as usize] {
             *until = Some(now + lag / 2).max(*until);
@@ -48,6 +60,17 @@ impl Overload {
     pub fn note_kept_up(&mut self, started_at: Time) {
         let until = &mut self.until[Stage::Overloaded as usize];
         (*until, self.kept_up_at) = (until.map(|it| it.min(started_at)), started_at);
+    }
+
+    pub fn hiding(&self) -> Option<Hiding> {
+        self.hiding
+    }
+
+    pub fn set_hiding(&mut self, hiding: Option<Hiding>) {
+        self.hiding = hiding;
+        if hiding.is_some() {
+            self.until = Default::default();
+        }
     }
 
     /// A lone query was spoiled too. That holds until a sweep is sound.

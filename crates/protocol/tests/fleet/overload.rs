@@ -381,8 +381,6 @@ fn questions_that_queue_behind_a_deep_overload_are_seldom_suspect() {
 }
 
 #[test]
-// Known bug (degraded): journal/strict-checks.md
-#[should_panic(expected = "1500 hosts, 350 µs")]
 fn they_are_suspect_on_no_seed() {
     (3..30).for_each(|seed| assert_none_is_suspect(on_thirty_lans(1500, seed, None), 350));
 }
@@ -395,8 +393,6 @@ fn assert_none_is_suspect(mut world: World, micros: u64) {
 
 /// It has three stores of thirty, which is too few to slow the sweeps.
 #[test]
-// Known bug (degraded): journal/bugs/80-spells-under-long-load.md
-#[should_panic(expected = "the load made them suspect")]
 fn nor_are_those_that_are_too_many_for_one_machine() {
     let mut world = on_thirty_lans(1500, 9, None);
     share_a_processor(&mut world, 10, 2500);

@@ -95,8 +95,6 @@ fn the_more_questions_share_a_sweep_the_fewer_bytes_each_costs_the_queriers_link
 }
 
 #[test]
-// Known bug (degraded): journal/strict-checks.md
-#[should_panic(expected = "bytes for each of")]
 fn each_costs_that_little_on_every_seed() {
     (3..30).for_each(share_a_sweep);
 }

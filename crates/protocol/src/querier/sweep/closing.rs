@@ -19,6 +19,9 @@ const SMALL_COUNT: u32 = 5;
 /// A far store that is silent gets this many round trips, if that is longer than the long patience.
 const TRIPS: u32 = 4;
 
+/// A part's first silence is sat out for this long even after the last moment, since its link may be out.
+const LONGEST_OUTAGE: Duration = Duration::from_millis(1330);
+
 /// Each answer takes a few milliseconds in a large sweep, and too many at once would let the socket overflow.
 const ANSWERS_PER_TICK: usize = 8;
 
@@ -70,8 +73,9 @@ impl OpenSweep {
         let (expected, resting) = (flow.expected & missing, flow.resting & missing);
         let mut until = Time::default();
         let mut allow = |time| until = until.max(time);
-        // The first silence is always sat out in full.
-        let silent_for = |it| (flow.news_at + it).min(terms.last_moment.max(flow.due_at() + it));
+        let silent_for = |it: Duration| {
+            (flow.news_at + it).min(terms.last_moment.max(flow.due_at() + it.min(LONGEST_OUTAGE)))
+        };
         // Neighbours seldom crash together, and the more of the tolerance they use, the more they matter.
         let weight = |hosts: Seats| (hosts.len() as f64 / self.tolerated.max(1) as f64).min(1.0);
 
@@ -105,10 +109,8 @@ impl OpenSweep {
         }
         // If nobody at all is heard, it may be the querier's own link that is out.
         let own_link = if self.heard == 0 { TUNING.wary_patience } else { Duration::ZERO };
-        longer(
-            (until, WaitedFor::MissingHosts),
-            (silent_for(long + own_link), WaitedFor::SilentStores),
-        )
+        let silent_until = silent_for(long) + own_link;
+        longer((until, WaitedFor::MissingHosts), (silent_until, WaitedFor::SilentStores))
     }
 
     /// When every relay has had the time for two tries. No host is given up on the word of one relay, even
@@ -130,18 +132,18 @@ impl OpenSweep {
     pub(super) fn witnesses_given_up_at(&self, flow: &Flow, last_moment: Time) -> Time {
         let (testimony, trip) = (&flow.testimony, flow.outlook.trip);
         let is_ahead = !(testimony.seats() & testimony.asked_ahead).is_empty();
-        let due_at = if is_ahead {
-            flow.news_at.max(testimony.requested_at)
-        } else {
-            testimony.requested_at + trip
-        };
+        let due_at = testimony.requested_at + trip;
+        let due_at = if is_ahead { due_at.max(flow.news_at) } else { due_at };
         // A host that alone is missing has more likely crashed since, or will never sign.
         let is_alone = testimony.owed.len() == 1 && (testimony.seats() & flow.overdue).is_empty();
         let has_routes = !flow.outlook.is_fragile || !testimony.testified.is_empty();
         let patience =
             if is_alone && has_routes { TUNING.wary_patience } else { TUNING.long_patience };
         let patience = (patience + TUNING.longest_pause).max((TRIPS - 1) * trip);
-        (testimony.news_at + patience).min(last_moment).max(due_at + patience)
+        // A witness may well take as long as its part's receipts have.
+        let as_receipts =
+            testimony.requested_at + flow.sample.unwrap_or_default() + 2 * TUNING.longest_pause;
+        (testimony.news_at + patience).min(last_moment).max(due_at + patience).max(as_receipts)
     }
 
     /// What a query waits for in one part, and until when.

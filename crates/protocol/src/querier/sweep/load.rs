@@ -128,6 +128,15 @@ impl OpenSweep {
         let is_merely_late =
             is_spoiled && self.lacks_only_late_replies(now, &self.queries[index], fleet);
         self.is_spoiled |= is_spoiled;
+        if !self.receipts.may_lack_a_fifth() {
+            fleet.overload.set_hiding(None);
+        } else if !self.is_cut_short && self.awake_for(now) >= TUNING.long_patience {
+            fleet.overload.set_hiding(self.find_hiding(now, fleet.overload.hiding()));
+        }
+        let is_hidden = fleet.overload.hiding().is_some();
+        if is_hidden {
+            fleet.limits.widen();
+        }
         if is_merely_late {
             fleet.overload.extent = match self.late_stores(now, fleet) {
                 _ if self.lacks_most() => Extent::Fleet,
@@ -141,8 +150,8 @@ impl OpenSweep {
         self.was_too_late |= is_merely_late && (!was_rushed || self.lacks_most());
         self.report_lag(now, fleet);
         let query = &self.queries[index];
-        let is_excused =
-            (is_merely_late && self.is_crowded(fleet)) || self.started_too_late(now, query);
+        let is_excused = !is_hidden
+            && ((is_merely_late && self.is_crowded(fleet)) || self.started_too_late(now, query));
         if self.is_answered() && !self.is_spoiled {
             let is_calm = !fleet.overload.was_lately(Stage::Overloaded, now);
             fleet.limits.follow_witnesses(now, self.size(), self.lag.of_witnesses(), is_calm);

@@ -9,6 +9,7 @@ mod carriers;
 mod closing;
 mod direct;
 mod flow;
+mod hiding;
 mod lag;
 mod load;
 mod low_ranks;
@@ -39,6 +40,7 @@ use self::{
     closing::Terms,
     direct::Direct,
     flow::{Flow, Outlook},
+    hiding::Surge,
     lag::Lag,
     opening::Arrivals,
     own_time::Freezes,
@@ -119,6 +121,7 @@ pub struct OpenSweep {
     /// How many hosts may be unheard in a verified answer, and how many have been heard.
     tolerated: usize,
     heard: usize,
+    last_surge: Surge,
     /// When the median part should have brought its receipts and witnesses. A query waits no longer
     /// than that for a store outside its scope.
     usually_done_at: Time,
@@ -236,6 +239,7 @@ impl OpenSweep {
             median_trip,
             tolerated,
             heard: 0,
+            last_surge: Surge::default(),
             usually_done_at: now + spread + median_trip * 9 / 4,
             terms,
             orders: Orders::default(),
@@ -268,6 +272,7 @@ impl OpenSweep {
         if std::mem::replace(&mut self.survey, survey).is_stalled && !survey.is_stalled {
             (0..self.flows.len()).for_each(|part| self.wait_anew(now, part));
         }
+        self.note_surge(now);
         self.learn_of_slow_hosts(now, fleet);
         let mut short = std::mem::take(&mut self.short);
         short.sort_unstable();
