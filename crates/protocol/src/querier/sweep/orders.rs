@@ -275,7 +275,10 @@ impl OpenSweep {
         } else {
             testimony.orders.begin(now)
         }
+        // Hosts that are asked ahead have no time for a second trip.
+        let is_ahead = !is_repeat && !(testimony.seats() & testimony.asked_ahead).is_empty();
         let is_divided = self.queries.len() > 1
+            && !is_ahead
             && testimony.repeats == 0
             && !flow.outlook.is_far
             && stand_in.is_none();
@@ -296,7 +299,7 @@ impl OpenSweep {
         let relays = routes(fleet, topology, part, turn, is_repeat);
         let carrier = relays.iter().position(|it| flow.carriers.is_working_primary(it[0]));
         for (at, routes) in relays.iter().enumerate() {
-            let turn = if stand_in.as_ref() == routes[0].last() {
+            let turn = if is_ahead || stand_in.as_ref() == routes[0].last() {
                 Turn::ALONE
             } else {
                 Turn::among(at, relays.len(), owed.len(), &flow.outlook)
