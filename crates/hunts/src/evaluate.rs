@@ -3,14 +3,14 @@
 use std::collections::HashMap;
 use std::rc::Rc;
 
-use tallyproof_protocol::{Agent, Time, open_lists};
+use tallyproof_protocol::{Agent, open_lists};
 use tallyproof_question::{EvalError, Host, Lists, Question};
 use tallyproof_registry::Signature;
 use tallyproof_sketch::values::canonical;
 
 use crate::messages::{self, Answer, Ask, MAX_REPLY_BYTES, Outcome, Reply, Spell, Wait};
 use crate::terms::{HuntId, MAX_VALUE_BYTES, Tags, Terms};
-use crate::value::Sent;
+use crate::value::{AND_MORE, Sent};
 
 /// An evaluation may take 10 ms, and a sweep must not wait behind many.
 pub const MAX_ASKS: usize = 16;
@@ -64,7 +64,7 @@ impl Compiler {
 
 /// Answers from the agent's present facts. The reply is packed. It
 /// leaves out the asks that it has no room for.
-pub fn answer(now: Time, host: Answerer<'_>, compiler: &mut Compiler, asks: &[Ask]) -> Vec<u8> {
+pub fn answer(host: Answerer<'_>, compiler: &mut Compiler, asks: &[Ask]) -> Vec<u8> {
     let mut reply = Reply { run: host.agent.run(), answers: Vec::new() };
     for ask in asks.iter().take(MAX_ASKS) {
         let Some(hunt) = compiler.compile(&ask.terms) else { continue };
@@ -73,7 +73,7 @@ pub fn answer(now: Time, host: Answerer<'_>, compiler: &mut Compiler, asks: &[As
         if goes_alone && !reply.answers.is_empty() {
             break;
         }
-        let outcome = hunt.outcome(now, host, ask).unwrap_or_else(Outcome::Waiting);
+        let outcome = hunt.outcome(host, ask).unwrap_or_else(Outcome::Waiting);
         reply.answers.push(Answer { hunt: hunt.id, outcome });
         if goes_alone {
             break;
@@ -83,29 +83,23 @@ pub fn answer(now: Time, host: Answerer<'_>, compiler: &mut Compiler, asks: &[As
 }
 
 /// For a call over HTTPS: a reply for each ask, until they come to [`MAX_REPLY_BYTES`].
-pub fn answer_each(
-    now: Time,
-    host: Answerer<'_>,
-    compiler: &mut Compiler,
-    asks: &[Ask],
-) -> Vec<Vec<u8>> {
+pub fn answer_each(host: Answerer<'_>, compiler: &mut Compiler, asks: &[Ask]) -> Vec<Vec<u8>> {
     let mut bytes = 0;
     let has_room = |reply: &Vec<u8>| {
         bytes += reply.len();
         bytes <= MAX_REPLY_BYTES
     };
-    asks.chunks(1).map(|ask| answer(now, host, compiler, ask)).take_while(has_room).collect()
+    asks.chunks(1).map(|ask| answer(host, compiler, ask)).take_while(has_room).collect()
 }
 
 impl Compiled {
     fn outcome(
         &self,
-        now: Time,
         answerer @ Answerer { agent, sign, .. }: Answerer<'_>,
         ask: &Ask,
     ) -> Result<Outcome<Sent>, Wait> {
         // A host answers only once, so a copy of it must not.
-        if agent.may_be_a_clone(now) {
+        if agent.may_be_a_clone() {
             return Err(Wait::Leave);
         }
         let Some(questions @ [question, ..]) = self.questions.as_deref() else {
@@ -141,7 +135,7 @@ impl Compiled {
         Ok(Outcome::Match(sent, signature))
     }
 
-    /// Canonical JSON, or why there is none. Without a `select`, it is all of the facts.
+    /// Canonical JSON, marked if the list is known only in part, or why there is none. Without a `select`, it is all of the facts.
     fn value(
         &self,
         select: Option<&Question>,
@@ -150,21 +144,23 @@ impl Compiled {
         lists: Lists<'_>,
     ) -> Result<Result<String, String>, Wait> {
         let (host, most) = (answerer.agent.host(), self.terms.max_value_bytes());
-        let json = match select.map(|it| (it, it.during(host, since_s))) {
-            None => host.facts_as_json(most + 1 + char::MAX_LEN_UTF8),
-            Some((select, host)) => {
-                match select.value_as_json_with(&host, lists, most + 1 + char::MAX_LEN_UTF8) {
-                    Ok(json) => json,
-                    Err(error) => return answerer.cause(select, error, &host).map(Err),
+        let limit = most + 1 + char::MAX_LEN_UTF8;
+        let (json, is_partial) = match select.map(|it| (it, it.during(host, since_s))) {
+            None => (host.facts_as_json(limit), false),
+            Some((select, host)) => match select.known_as_json(&host, lists, limit) {
+                Ok((_, true)) if select.facts().any(answerer.is_awaiting) => {
+                    return Err(Wait::Facts);
                 }
-            }
+                Ok(known) => known,
+                Err(error) => return answerer.cause(select, error, &host).map(Err),
+            },
         };
         let fits = |it: &String| {
-            it.len() <= MAX_VALUE_BYTES
-                || it.len() <= most && messages::pack(it).len() + MAX_VALUE_BYTES < MAX_REPLY_BYTES
+            it.len() + usize::from(is_partial) <= MAX_VALUE_BYTES
+                || it.len() < most && messages::pack(it).len() + MAX_VALUE_BYTES < MAX_REPLY_BYTES
         };
         Ok(match canonical(&json) {
-            Some(json) if fits(&json) => Ok(json),
+            Some(json) if fits(&json) => Ok(json + if is_partial { AND_MORE } else { "" }),
             None if json.len() <= most => Err("the value cannot be written as JSON".into()),
             _ => Err(format!("the value is too large: it may have {} KiB", most >> 10)),
         })

@@ -3,8 +3,8 @@
 use std::net::SocketAddr;
 
 use sha2::{Digest, Sha256};
+use tallyproof_protocol::Outbox;
 use tallyproof_protocol::wire::{Frame, Kind, MAX_COPIES};
-use tallyproof_protocol::{Outbox, Time};
 use tallyproof_registry::Bytes;
 
 use crate::evaluate::{Answerer, Compiler, answer};
@@ -30,7 +30,6 @@ impl Responder {
     /// Returns `None` if the datagram was ignored.
     pub fn receive(
         &mut self,
-        now: Time,
         (from, datagram): (SocketAddr, &[u8]),
         host: Answerer<'_>,
         compiler: &mut Compiler,
@@ -49,7 +48,7 @@ impl Responder {
             Want::Pieces { .. } => Some(&[][..]),
         };
         if let Some(asks) = asks {
-            let bytes = answer(now, host, compiler, asks);
+            let bytes = answer(host, compiler, asks);
             self.kept = Some((Bytes::truncated(&Sha256::digest(&bytes)).0, bytes.into()));
         }
         let indexes = match (asks, &want) {

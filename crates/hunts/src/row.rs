@@ -6,6 +6,7 @@ use tallyproof_registry::{AgentId, Registry, Signature};
 use tallyproof_sketch::values::canonical;
 
 use crate::terms::Terms;
+use crate::value::AND_MORE;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Row {
@@ -16,6 +17,9 @@ pub struct Row {
     pub answered_at: String,
     /// Null if the hunt has no `select`, or there is an `error`.
     pub value: Box<RawValue>,
+    /// Whether the value is a list that may have more items than these.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub partial: bool,
     /// Why the host matches and has no value.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub error: Option<String>,
@@ -46,7 +50,9 @@ impl Row {
             return Err("the registry has another host, store or region for its agent");
         }
         let value = match canonical(self.value.get()).ok_or("its value is nested too deeply")? {
-            json if hunt.select.is_some() && self.error.is_none() => json,
+            json if hunt.select.is_some() && self.error.is_none() => {
+                json + if self.partial { AND_MORE } else { "" }
+            }
             json if json == "null" => String::new(),
             _ => return Err("it has a value, and its host signed none"),
         };

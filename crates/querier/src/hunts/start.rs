@@ -1,27 +1,33 @@
 //! Starting and stopping a hunt.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use tallyproof_api::hunts::{ClosedBecause, LONGEST_S, NewHunt};
+use axum::http::StatusCode;
+use tallyproof_api::hunts::{ClosedBecause, Hunt, LONGEST_S, NewHunt, WaitFor};
 use tallyproof_api::period;
 use tallyproof_api::token::{Role, Token};
-use tallyproof_hunts::{Hosts, Terms};
+use tallyproof_hunts::{Hosts, Patience, Settle, Terms};
 use tallyproof_ledger::{Changed, Ledger};
+use tallyproof_protocol::Prompt;
 use tallyproof_protocol::wire::Definitions;
 use tallyproof_question::{Question, lint};
 use tallyproof_registry::Bytes;
 use tokio::time::timeout;
 
-use super::shelf::Shelf;
-use super::stored::{Definition, HOSTS, now_s};
+use super::report::{FleetNow, describe};
+use super::shelf::{Loaded, Shelf};
+use super::stored::{Definition, now_s};
 use crate::access::sensitive;
 use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
+use crate::fleet::presence::hosts::Snapshot;
 use crate::fleet::restore::mark::Mark;
 use crate::lists::{self, Pinned};
 use crate::monitors::destination::{Webhook, check_headers, check_secret, check_url, new_secret};
 use crate::overlay::Overlay;
 use crate::refusal::Refusal;
+use crate::tables::once;
 use crate::{callers, indicators, tables};
 
 /// Hunts that start at the same moment may pass these by a few.
@@ -31,33 +37,47 @@ const MAX_HOSTS_FOR_ALL_FACTS: u64 = 10;
 /// How long to wait for the newest hosts to be in force.
 const NEWEST_WITHIN: Duration = Duration::from_secs(1);
 
-/// Returns the hunt, which the same request may have started before.
+pub enum Started {
+    Now(Box<Hunt>),
+    /// By a request that was the same.
+    Earlier(Box<Definition>),
+}
+
 pub async fn start(
-    Shelf { ledger, fleet, .. }: &Shelf,
+    (shelf, snapshot): (&Arc<Shelf>, Snapshot),
     (overlay, console_url): (&Overlay, &str),
     token: &Token,
     (name, new): (&str, NewHunt),
-) -> Result<Definition, Refusal> {
+) -> Result<Started, Refusal> {
+    let Shelf { ledger, fleet, outsiders, .. } = &**shelf;
     if !(1..=LONGEST_S).contains(&new.for_s) {
         return Err(Refusal::bad_request("a hunt may stay open for between a second and 30 days"));
     }
-    let webhook = webhook(token, &new)?;
+    let (webhook, patience) = (webhook(token, &new)?, patience(&new)?);
     ledger.sync(ledger_deadline()).await?;
     if let Some(earlier) = Definition::named(ledger, name)? {
         return if_same(earlier, &new);
     }
-    let (terms, warnings) = terms(ledger, token, &new).await?;
+    let (terms, mut warnings) = terms(ledger, token, &new).await?;
     let status = ledger.saving_status();
     if !status.ready {
         return Err(Refusal::not_ready(status.reason));
     }
     // A hunt's hosts are fixed at its start, so it would close without those that come back later.
     if Mark::read(ledger)?.is_some() {
-        return Err(Refusal::unavailable(tallyproof_sketch::REGISTRY_INCOMPLETE));
+        return Err(Refusal::unavailable(
+            "a restore is unfinished, so the hunt could lack hosts: see `tallyproof restore status`",
+        ));
     }
+    warnings.extend(outsiders.refresh().await?.warning());
     let newest = async { fleet.await_in_force(fleet.current().await.version).await };
     timeout(NEWEST_WITHIN, newest).await.ok();
-    let scope = overlay.scope(terms.expression.clone(), &token.name).await?;
+    let mut prompt = Prompt::new(&terms.expression, <_>::default());
+    prompt.options.lists.clone_from(&terms.lists);
+    let lists = lists::for_sweep(ledger, &prompt, ledger_deadline())
+        .await
+        .ok_or_else(lists_are_changing)?;
+    let scope = overlay.scope((prompt.expression, lists), &token.name).await?;
 
     let mut definition = Definition {
         name: name.into(),
@@ -65,6 +85,7 @@ pub async fn start(
         tags: Vec::new(),
         for_s: new.for_s,
         wait_for: new.wait_for,
+        patience,
         started_by: token.name.clone(),
         webhook,
         url: format!("{console_url}/#/hunts?name={name}"),
@@ -73,7 +94,8 @@ pub async fn start(
         final_counts: None,
         revision: None,
     };
-    let (own, role) = (ledger.clone(), token.role);
+    let (own, role, shelf) = (ledger.clone(), token.role, Arc::clone(shelf));
+    let fleet = FleetNow { registry: fleet.current().await, snapshot };
     let change = run_blocking(move || {
         check_room(&own, &definition.started_by, role)?;
         let hosts = Hosts::from_iter(scope.agents().map(|it| it.0));
@@ -84,15 +106,28 @@ pub async fn start(
         let select = terms.select.as_ref().map_or(String::new(), |it| format!(", select {it}"));
         let subject = format!("{name} (where {}{select})", terms.expression);
         let change = definition.write(tables::audited(started_by, "hunt.start", &subject));
-        lists::hold(&own, change.put(HOSTS, &id, tables::pack(&hosts)), &id, &terms.lists)
+        let change = lists::hold(
+            &own,
+            change.put(tables::HUNT_HOSTS, &id, tables::pack(&hosts)),
+            &id,
+            &terms.lists,
+        )?;
+        let hunt = describe(&shelf, &definition, &Loaded::new(&definition, hosts), &fleet)?;
+        Ok::<_, Refusal>((change, Hunt { secret: definition.webhook.map(|it| it.secret), ..hunt }))
     });
-    let change = change.await?;
+    let (change, hunt) = change.await?;
+    once::will_reply(StatusCode::OK, &hunt);
     callers::count_change()?;
-    if ledger.change(change, ledger_deadline()).await? == Changed::Conflict {
-        ledger.sync(ledger_deadline()).await?;
+    if once::commit(ledger, change).await? != Changed::Conflict {
+        return Ok(Started::Now(hunt.into()));
     }
+    ledger.sync(ledger_deadline()).await?;
     let saved = Definition::named(ledger, name)?;
-    if_same(saved.ok_or_else(|| Refusal::unavailable("its lists are changing: try again"))?, &new)
+    if_same(saved.ok_or_else(lists_are_changing)?, &new)
+}
+
+fn lists_are_changing() -> Refusal {
+    Refusal::unavailable("its lists are changing: try again")
 }
 
 /// Stopping a closed hunt changes nothing.
@@ -155,8 +190,25 @@ async fn terms(
     let pinned = Pinned::newest(ledger, &questions, async { true }).await?;
     terms.lists = pinned.versions();
     let warnings = terms.texts().flat_map(|it| lint(it).warnings).chain(no_period.map(Into::into));
-    let warnings = warnings.chain(pinned.warnings).collect();
+    let warnings = warnings.chain(pinned.warnings.into_iter().map(|it| it.sentence)).collect();
     Ok((terms, warnings))
+}
+
+fn patience(&NewHunt { wait_for, settle_s, until_no, .. }: &NewHunt) -> Result<Patience, Refusal> {
+    let settle = match (wait_for, settle_s) {
+        (WaitFor::RunningHosts, None) if !until_no => Settle::Never,
+        (WaitFor::RunningHosts, _) => {
+            return Err(Refusal::bad_request("a stack takes neither `settle_s` nor `until_no`"));
+        }
+        (WaitFor::AllHosts, None) => Settle::WhileOpen,
+        (WaitFor::AllHosts, Some(seconds)) if (1..=LONGEST_S).contains(&seconds) => {
+            Settle::After(seconds)
+        }
+        (WaitFor::AllHosts, Some(_)) => {
+            return Err(Refusal::bad_request("a host may settle for between a second and 30 days"));
+        }
+    };
+    Ok(Patience { settle, until_no })
 }
 
 fn webhook(token: &Token, new: &NewHunt) -> Result<Option<Webhook>, Refusal> {
@@ -175,16 +227,17 @@ fn webhook(token: &Token, new: &NewHunt) -> Result<Option<Webhook>, Refusal> {
     Ok(Some(Webhook { url, format, secret, headers }))
 }
 
-fn if_same(earlier: Definition, new: &NewHunt) -> Result<Definition, Refusal> {
+fn if_same(earlier: Definition, new: &NewHunt) -> Result<Started, Refusal> {
     let Definition { name, terms, for_s, wait_for, webhook, .. } = &earlier;
     let is_same = (&terms.expression, &terms.select, terms.since_s, *for_s, *wait_for)
         == (&new.expression, &new.select, new.since_s, new.for_s, new.wait_for)
+        && earlier.patience == patience(new)?
         && webhook.as_ref().map(|it| (&it.url, it.format as u8, &it.headers))
             == new.webhook.as_ref().map(|url| (url, new.format as u8, &new.headers))
         && new.secret.iter().zip(webhook).all(|(secret, it)| *secret == it.secret);
     let reason =
         format!("another hunt is named `{name}`, and a hunt cannot change: choose a new name");
-    if is_same { Ok(earlier) } else { Err(Refusal::conflict(reason)) }
+    if is_same { Ok(Started::Earlier(earlier.into())) } else { Err(Refusal::conflict(reason)) }
 }
 
 fn check_room(ledger: &Ledger, by: &str, role: Role) -> Result<(), Refusal> {

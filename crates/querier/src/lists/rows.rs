@@ -6,16 +6,8 @@
 use axum::http::StatusCode;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
-<<<<<<< HEAD
 use tallyproof_api::lists::{NamedList, NewList, Publication, PublishedList, contents};
-use tallyproof_ledger::{Change, Changed, Ledger, Table};
-||||||| 9816bd34
-use tallyproof_api::lists::{NewList, PublishedList, contents};
-use tallyproof_ledger::{Change, Changed, Ledger};
-=======
-use tallyproof_api::lists::{NewList, PublishedList, contents};
-use tallyproof_ledger::{Change, Changed, Ledger, Scan};
->>>>>>> draft
+use tallyproof_ledger::{Change, Changed, Ledger, Scan, Table};
 use tallyproof_protocol::content::{ContentId, id_of};
 use tallyproof_question::list::{self, Encoded, List, ListKind};
 use tallyproof_sketch::ListVersion;
@@ -30,15 +22,7 @@ use crate::{callers, content, tables};
 
 /// One row, which every change to a list expects and replaces, since lists share the room on hosts,
 /// and may share their entries.
-<<<<<<< HEAD
 const LAST_CHANGE: (Table, &str) = (tables::LIST_CHANGES, "last");
-||||||| 9816bd34
-pub const LAST_CHANGE: (&str, &str) = ("list-changes", "last");
-=======
-pub const LAST_CHANGE: (&str, &str) = ("list-changes", "last");
-/// An empty row for each version that hosts must keep for an open hunt, by its digest and the hunt.
-const HOLDS: &str = "list-holds";
->>>>>>> draft
 const MAX_DESCRIPTION_BYTES: usize = 1000;
 /// One change wins each race, and each querier makes one at a time.
 const ATTEMPTS: usize = 20;
@@ -289,21 +273,21 @@ async fn change<T>(
     Err(busy())
 }
 
-<<<<<<< HEAD
-/// The entries of the lists that are `going`, unless another list has the same.
+/// The entries of the lists that are `going`, unless another list has the same, or they are held.
 fn own_content(
     ledger: &Ledger,
     going: impl Fn(&PublishedList) -> bool,
 ) -> Result<Vec<ContentId>, Refusal> {
     let (going, staying): (Vec<_>, Vec<_>) = all(ledger)?.into_iter().partition(going);
-    let digests = going.iter().map(|it| it.digest);
-    Ok(digests.filter(|digest| staying.iter().all(|it| it.digest != *digest)).collect())
-||||||| 9816bd34
-/// Its entries, unless another list has the same.
-fn own_content(ledger: &Ledger, list: &PublishedList) -> Result<Option<ContentId>, Refusal> {
-    let is_shared = all(ledger)?.iter().any(|it| it.digest == list.digest && it.name != list.name);
-    Ok((!is_shared).then_some(list.digest))
-=======
+    let mut own = Vec::new();
+    for PublishedList { digest, .. } in going {
+        if staying.iter().all(|it| it.digest != digest) && holders(ledger, digest)? == 0 {
+            own.push(digest);
+        }
+    }
+    Ok(own)
+}
+
 /// Adds to `change` that hosts keep these versions for `holder`, whatever becomes of their lists.
 pub fn hold(
     ledger: &Ledger,
@@ -316,7 +300,7 @@ pub fn hold(
         if named(ledger, &it.name)?.digest != it.digest {
             return Err(Refusal::unavailable(format!("{} has just changed: try again", it.name)));
         }
-        change = change.put(HOLDS, &format!("{}/{holder}", it.digest), Vec::new());
+        change = change.put(tables::LIST_HOLDS, &format!("{}/{holder}", it.digest), Vec::new());
     }
     Ok(change)
 }
@@ -328,14 +312,14 @@ pub fn release(
     holder: &str,
     versions: &[ListVersion],
 ) -> Result<Change, Refusal> {
-    let mut change = in_turn(ledger, change, versions)?;
+    let (mut change, mut unused) = (in_turn(ledger, change, versions)?, Vec::new());
     for &ListVersion { digest, .. } in versions {
         if holders(ledger, digest)? <= 1 && all(ledger)?.iter().all(|it| it.digest != digest) {
-            change = content::remove(change, digest);
+            unused.push(digest);
         }
-        change = change.delete(HOLDS, &format!("{digest}/{holder}"));
+        change = change.delete(tables::LIST_HOLDS, &format!("{digest}/{holder}"));
     }
-    Ok(change)
+    content::replace(ledger, change, &unused, &[])
 }
 
 /// Makes a change about any versions fail if a list changes first.
@@ -349,14 +333,9 @@ fn in_turn(ledger: &Ledger, change: Change, versions: &[ListVersion]) -> Result<
 }
 
 fn holders(ledger: &Ledger, digest: ContentId) -> Result<usize, Refusal> {
-    Ok(ledger.scan(HOLDS, Scan { prefix: digest.to_string(), ..Scan::default() })?.len())
-}
-
-/// Its entries, unless another list has the same, or they are held.
-fn own_content(ledger: &Ledger, list: &PublishedList) -> Result<Option<ContentId>, Refusal> {
-    let is_shared = all(ledger)?.iter().any(|it| it.digest == list.digest && it.name != list.name);
-    Ok((!is_shared && holders(ledger, list.digest)? == 0).then_some(list.digest))
->>>>>>> draft
+    Ok(ledger
+        .scan(tables::LIST_HOLDS, Scan { prefix: digest.to_string(), ..Scan::default() })?
+        .len())
 }
 
 fn unknown(ledger: &Ledger, name: &str) -> Refusal {

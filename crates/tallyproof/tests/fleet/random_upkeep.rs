@@ -25,7 +25,8 @@ pub const RELAYS: [&str; 6] = ["r0", "r1", "r2", "r3", "r4", "r5"];
 /// No person writes its row, and `restore confirm` deletes it.
 const OUT_OF_REACH: &str = "turned-away-unlisted";
 /// A restore may name these as lost, so the caller compares what the API shows of them.
-const MAY_BE_NAMED: [&str; 3] = ["lists", "indicators", tallyproof_ledger::SETTINGS.name()];
+const MAY_BE_NAMED: [&str; 4] =
+    ["lists", "indicators", "open-hunts", tallyproof_ledger::SETTINGS.name()];
 
 #[derive(Default)]
 pub struct Upkeep {
@@ -107,8 +108,10 @@ impl Upkeep {
             7 => {
                 let report =
                     Report { relay: RelayId(99), witnesses: Vec::new(), signature: Bytes([0; 64]) };
-                let (proof, since) =
-                    (Proof { query_digest: Bytes([0; 32]), report }, jiff::Timestamp::now());
+                let (proof, since) = (
+                    Proof { query_digest: Bytes([0; 32]), later_digests: <_>::default(), report },
+                    jiff::Timestamp::now(),
+                );
                 let row =
                     json!({ "relay": name, "since": since, "found_by": "q1", "proof": proof });
                 plant(rig, "quarantine", &name, row);

@@ -57,7 +57,6 @@ impl Hunts {
     /// Takes any datagram that the agent itself has just been handed.
     pub fn receive(
         &mut self,
-        now: Time,
         datagram: (SocketAddr, &[u8]),
         (seat, hunted): (usize, &mut Hunted),
         (agent, key_seed): (&Agent, &Secret),
@@ -65,7 +64,6 @@ impl Hunts {
     ) {
         let sign = |text: &[u8]| SecretKey::from_seed(key_seed.0).sign(text);
         hunted.responder.receive(
-            now,
             datagram,
             Answerer { agent, sign: &sign, is_awaiting: &|_| false },
             &mut self.compiler,
@@ -103,11 +101,11 @@ impl Hunts {
             return Ok(());
         };
         match next {
-            Some(Next::Answer(asks)) => return self.call(now, seat, host, &asks, queriers),
+            Some(Next::Answer(asks)) => return self.call(seat, host, &asks, queriers),
             Some(Next::CallIn(pause)) => caller.call_by(now + pause),
             Some(Next::Nothing) => {}
             None if !self.calling.contains(&seat) && caller.take_due(now) => {
-                return self.call(now, seat, host, &[], queriers);
+                return self.call(seat, host, &[], queriers);
             }
             None => return Ok(()),
         }
@@ -117,7 +115,6 @@ impl Hunts {
 
     fn call(
         &mut self,
-        now: Time,
         seat: usize,
         (agent, key_seed): (&Agent, &Secret),
         asks: &[Ask],
@@ -132,7 +129,6 @@ impl Hunts {
         };
         let (key, outcomes) = (SecretKey::from_seed(key_seed.0), self.outcomes.0.clone());
         let replies = answer_each(
-            now,
             Answerer { agent, sign: &|text| key.sign(text), is_awaiting: &|_| false },
             &mut self.compiler,
             asks,

@@ -2,7 +2,7 @@
 //!
 //! A relay can neither read nor alter a keepsake. It can only withhold it, or return an old one.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::net::SocketAddr;
 
 use miniz_oxide::deflate::compress_to_vec_zlib;
