@@ -104,6 +104,8 @@ pub struct Learned {
     /// The hosts that were heard only after the short patience, and after the long one.
     pub slow: Lately,
     pub very_slow: Lately,
+    /// Those that were last heard with no time left for a retry. Chance does that to many, so it is not kept.
+    pub nearly_late: Seats,
     pub readings: Readings,
     /// The relay that has outdone the first primary. So one that is dead or hostile costs the part time in
     /// only one sweep.
@@ -135,8 +137,20 @@ impl Default for Learned {
     /// A host that has never been heard is waited for in one sweep only.
     fn default() -> Self {
         let (trips, resting, readings, primary, lossy_until, late_until) = Default::default();
-        let (missed, (slow, very_slow)) = ((0..=u8::MAX).collect(), Default::default());
-        Self { trips, missed, resting, slow, very_slow, readings, primary, lossy_until, late_until }
+        let (missed, (slow, very_slow, nearly_late)) =
+            ((0..=u8::MAX).collect(), Default::default());
+        Self {
+            trips,
+            missed,
+            resting,
+            slow,
+            very_slow,
+            nearly_late,
+            readings,
+            primary,
+            lossy_until,
+            late_until,
+        }
     }
 }
 

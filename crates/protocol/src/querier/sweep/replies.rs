@@ -158,9 +158,13 @@ impl OpenSweep {
             fleet.is_wary(at) && at < flow.late_at(TUNING.wary_patience - TUNING.longest_pause);
         // Hosts that are late together are behind a queue, unless they alone are that far behind.
         let is_slow = flow.expected.len() <= TUNING.few_hosts || (is_very_late && !is_lagging);
+        let is_nearly_late = flow.expected.len() <= TUNING.few_hosts
+            && at + TUNING.longest_pause > flow.late_at(TUNING.short_patience);
         flow.hear(at, seats);
         let learned = fleet.hear(at, self.receipts.topology.parts[part].id, seats);
+        learned.nearly_late -= seats;
         if is_slow && !is_covered {
+            learned.nearly_late |= if is_nearly_late { seats } else { Seats::default() };
             learned.note_slow(at, seats & flow.overdue, is_very_late);
         }
 
