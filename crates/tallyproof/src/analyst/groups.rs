@@ -5,7 +5,7 @@ use clap::Args;
 use tallyproof_api::explain;
 use tallyproof_api::figures::{number, plural};
 use tallyproof_daemon::cli::Connection;
-use tallyproof_sketch::{Answer, Group, GroupPage, GroupsSummary, Status, values::Order};
+use tallyproof_sketch::{Answer, GroupPage, GroupsSummary, Status, values::Order};
 
 use super::terminal::{BLUE, BOLD, DIM, PLAIN, harmless, paint, print, print_json, table, wrap};
 use super::values;

@@ -38,7 +38,7 @@ pub struct Receipts {
     /// How many each host has.
     grouped: usize,
     /// By agent ID, the run that had leave when the sweep began.
-    with_leave: Arc<Vec<u32>>,
+    pub with_leave: Arc<Vec<u32>>,
     /// The same as it is now. A run that has been given leave since still names itself.
     pub with_leave_now: Arc<Vec<u32>>,
     /// See [`crate::Querier::set_runs_of_backup`].
