@@ -12,6 +12,11 @@ impl Collected {
         self.receipts.run(agent)
     }
 
+    /// By agent ID, the runs that the sweep took to have leave.
+    pub fn runs_with_leave(&self) -> Arc<Vec<u32>> {
+        Arc::clone(&self.receipts.with_leave)
+    }
+
     pub fn registry_version(&self) -> u32 {
         self.receipts.topology.registry.version
     }
