@@ -221,10 +221,10 @@ impl<Id: Copy + PartialEq, A, R> Forwarding<Id, A, R> {
             return answer.worth_if_cut_short().ok_or(Refused::SweeperLost);
         }
         let until = self.times.collect_until;
-        // A sweep that was resumed is older than its attempt.
+        let was_resumed = answer.took > now - attempt.began;
         let had = (until - attempt.began).max(answer.took.saturating_sub(TAKEN_OVER_AFTER));
         let had_under = |time| answer.was_interrupted || had < time;
-        let began_late = attempt.began - self.times.asked_at > REPLY_TRAVEL;
+        let began_late = !was_resumed && attempt.began - self.times.asked_at > REPLY_TRAVEL;
         let fair_time = if began_late { TUNING.usual_time } else { TIME_TO_BLAME };
         let used_it_all = until - now < REPLY_TRAVEL * 3 / 2;
         match answer.status {

@@ -173,9 +173,11 @@ fn a_querier_that_was_frozen_until_its_time_was_up_blames_no_host() {
 
 #[test]
 fn an_outage_is_reported_by_a_successor_that_resumed_the_sweep_late() {
-    let mut question = asked_again_at(2800);
-    answer(&mut question, 3950, 1, ran_out(Suspect, 3900));
-    assert_eq!(question.next(at(3950), Some(2)), Step::Reply(Ok((Suspect, 1))));
+    for took_ms in [3900, 3000] {
+        let mut question = asked_again_at(2800);
+        answer(&mut question, 3950, 1, ran_out(Suspect, took_ms));
+        assert_eq!(question.next(at(3950), Some(2)), Step::Reply(Ok((Suspect, 1))));
+    }
 }
 
 proptest! {

@@ -86,7 +86,6 @@ type Period = (u32, u64);
 pub struct Prepared {
     /// `None` unless it was the sweeper, and had caught up.
     period: Option<Period>,
-    runs: Arc<Vec<u32>>,
     matches_news: u64,
     indicators: Revision,
 }
@@ -100,9 +99,9 @@ pub struct Known {
     /// The hosts that were switched off at the sync, and those that were away.
     off: Arc<Vec<AgentId>>,
     silences: Arc<Silences>,
-    /// Those that give notice during the sweep count as switched off too.
-    off_by_the_end: Option<watch::Receiver<Arc<Vec<AgentId>>>>,
-    /// By agent ID, the runs that the sweep took to have leave, and those that had it at the sync.
+    /// Those that gave notice during the sweep count as switched off too.
+    off_by_the_end: Option<Arc<Vec<AgentId>>>,
+    /// By agent ID, the runs that had leave at the sync, and at the sweep's end.
     runs: [Arc<Vec<u32>>; 2],
     is_settling: bool,
     /// `None` if it is out of touch.
@@ -127,6 +126,14 @@ impl Known {
         collected.registry_version() < self.least_version || self.has_new_indicators
     }
 
+    /// Call it once the sweep has ended.
+    pub fn add_later_notices(&mut self, leases: &Leases) {
+        self.runs[1] = leases.runs();
+        if !self.is_out_of_touch && !self.is_settling {
+            self.off_by_the_end = Some(leases.switched_off().borrow().clone());
+        }
+    }
+
     /// For a sweep that the last sweeper began, under the version that was then in force.
     pub fn accept_version(&mut self) {
         self.least_version = 0;
@@ -135,15 +142,15 @@ impl Known {
     /// Counts a host as unheard unless it is known to be absent, and returns any warning.
     pub fn apply(self, collected: &mut Collected) -> Option<Warning> {
         let is_outdated = self.outdates(collected);
-        let later = self.off_by_the_end.as_ref().map(|it| it.borrow().clone());
-        let off = match later.filter(|it| !Arc::ptr_eq(it, &self.off)) {
-            Some(later) => Arc::new([&self.off[..], &later].concat()),
+        let off = match self.off_by_the_end.as_ref().filter(|it| !Arc::ptr_eq(it, &self.off)) {
+            Some(later) => Arc::new([&self.off[..], later].concat()),
             None => self.off.clone(),
         };
         let away = Vec::from_iter(self.silences.in_state(State::Away));
         let has_doubted = collected.keep_absent(&off, &away);
-        let replaced = self.replaced_runs().filter(|&(agent, run)| collected.run_of(agent) == run);
-        collected.take_no_denial_from(&Vec::from_iter(replaced.map(|it| it.0)));
+        let replaced =
+            replaced(&collected.runs_with_leave(), &self.runs, |it| collected.run_of(it));
+        collected.take_no_denial_from(&replaced);
         if is_outdated {
             collected.cut_short();
         }
@@ -154,14 +161,22 @@ impl Known {
             }
         }
     }
+}
 
-    /// The runs that had lost their leave before this querier's copy showed that.
-    fn replaced_runs(&self) -> impl Iterator<Item = (AgentId, u32)> {
-        let [before, after] = &self.runs;
-        let after = if Arc::ptr_eq(before, after) { &[] } else { &after[..] };
-        let both = (0..).map(AgentId).zip(before.iter().zip(after));
-        both.filter(|(_, (old, new))| old != new).map(|(agent, (&old, _))| (agent, old))
+/// The hosts that were `heard` from a run which a sweep had `taken` to have leave, after it had lost that.
+fn replaced(
+    taken: &Arc<Vec<u32>>,
+    [synced, latest]: &[Arc<Vec<u32>>; 2],
+    heard: impl Fn(AgentId) -> u32,
+) -> Vec<AgentId> {
+    if Arc::ptr_eq(taken, synced) {
+        return Vec::new();
     }
+    let is_replaced = |&(agent, &run): &(AgentId, &u32)| {
+        let old = taken.get(agent.index()).copied().unwrap_or(0);
+        old != run && latest.get(agent.index()) != Some(&old) && heard(agent) == old
+    };
+    (0..).map(AgentId).zip(&**synced).filter(is_replaced).map(|it| it.0).collect()
 }
 
 /// The warning on an answer whose querier could not confirm what it knows of the fleet.
@@ -214,10 +229,10 @@ impl Standing {
             };
             timeout_at(by.into(), catch_up).await.ok();
         }
-        let (runs, matches_news) = (self.leases.runs(), self.matches.news());
+        let matches_news = self.matches.news();
         let indicators = *self.indicators_told.borrow();
         self.tell_doubts().await;
-        Prepared { period: self.period_held(), runs, matches_news, indicators }
+        Prepared { period: self.period_held(), matches_news, indicators }
     }
 
     /// Run it beside a sweep, which began after `prepared`.
@@ -243,8 +258,7 @@ impl Standing {
                 has_new_indicators,
                 off,
                 silences: self.presence.silences(),
-                off_by_the_end: Some(self.leases.switched_off()),
-                runs: [prepared.runs.clone(), self.leases.runs()],
+                runs: [self.leases.runs(), self.leases.runs()],
                 outsiders: Some(self.outsiders.refresh().await?),
                 ..Known::default()
             })
@@ -274,7 +288,7 @@ impl Standing {
         let settling = self.tenure().settling.filter(|(_, until)| Instant::now() < *until);
         let Some((since, _)) = settling else { return Ok(known) };
         let off = self.leases.switched_off_since(since).into();
-        Ok(Known { off, off_by_the_end: None, is_settling: true, ..known })
+        Ok(Known { off, is_settling: true, ..known })
     }
 
     async fn tell_doubts(&self) {
@@ -436,6 +450,16 @@ fn retried_within(pause: Duration) -> Duration {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Host 0 was replaced before the sync, and so was host 1, whose new run was heard. Host 2 was
+    /// replaced only after it, and host 3 after it but before its sweep began.
+    #[test]
+    fn a_run_is_doubted_only_if_it_had_lost_its_leave_before_its_sweep_knew() {
+        let [taken, synced, latest] =
+            [[1, 1, 1, 2], [2, 2, 1, 1], [2, 2, 2, 2]].map(|it| Arc::new(it.to_vec()));
+        let heard = |agent: AgentId| [1, 2, 1, 2][agent.index()];
+        assert_eq!(replaced(&taken, &[synced, latest], heard), [AgentId(0)]);
+    }
 
     #[test]
     fn leases_are_in_doubt_after_an_outage_and_not_after_an_election() {

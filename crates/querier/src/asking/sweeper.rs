@@ -544,7 +544,9 @@ impl Sweeper {
                 tracing::info!(id = %collected.answer_id(), "answered by resuming a sweep");
                 known.accept_version();
             }
-            if self.standing.has_new_matches_since(&prepared) {
+            known.add_later_notices(&self.standing.leases);
+            // A sweep is resumed as soon as the role moves, which is before this querier has caught up.
+            if was_resumed || self.standing.has_new_matches_since(&prepared) {
                 recalled = recall(&self.ledger, &self.overlay, &prompt).await;
                 let earlier = self.overlay.read(|it| it.earlier_matches().clone()).await?;
                 collected.set_earlier_matches(earlier);
