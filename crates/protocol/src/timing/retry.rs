@@ -37,3 +37,28 @@ impl Retry {
         self.sent_at + pause.clamp(TUNING.shortest_pause, TUNING.longest_pause) + queue
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// When the tries of the first second leave, if a reply is overdue after 40 ms.
+    fn sent_at(queue_ms: u64) -> Vec<u64> {
+        let (mut retry, ms) = (Retry::default(), Duration::from_millis);
+        let is_sent = |&now: &u64| {
+            let is_due = retry.due_at(ms(40), ms(queue_ms)) <= ms(now).into();
+            is_due.then(|| retry.repeat(ms(now).into())).is_some()
+        };
+        (0..1000).filter(is_sent).collect()
+    }
+
+    #[test]
+    fn a_try_is_first_repeated_when_its_reply_is_late_and_then_ever_more_slowly() {
+        assert_eq!(sent_at(0), [40, 80, 120, 160, 200, 250, 313, 392, 490, 613, 767, 927]);
+    }
+
+    #[test]
+    fn the_longer_the_queue_the_less_often_a_try_is_repeated() {
+        assert_eq!(sent_at(250), [290, 613]);
+    }
+}

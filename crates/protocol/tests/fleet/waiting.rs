@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tallyproof_protocol::wire::{FromAgent, Kind};
+use tallyproof_protocol::wire::{Down, FromAgent, Kind, Work};
 use tallyproof_sketch::{Answer, Status};
 
 use crate::overload::ask_steadily;
@@ -220,4 +220,22 @@ fn many_slow_stores_spoil_few_answers_of_a_stream_of_questions() {
             "{letters}"
         );
     });
+}
+
+/// That tells late hosts from dead ones.
+#[test]
+fn a_missing_host_is_still_asked_after_the_wait_for_it_has_ended() {
+    let mut world = World::new(240, 12, 3, 1);
+    world.warm_up();
+    let (dead, began) = (world.agent_port(100), world.now);
+    let ordered = world.tap(|sent| {
+        let Down::Orders { orders, .. } = sent.message(Kind::FromQuerier)? else { return None };
+        orders.iter().any(|it| matches!(it.task.work, Work::Receipts { .. })).then_some(sent.now)
+    });
+    world.drop_if(move |sent| sent.from == dead);
+    assert_exactly(&world.ask("n < 20"), 20);
+    let answered_at = world.now;
+    world.wait(4);
+    let last = ordered.try_iter().last().unwrap();
+    assert!(answered_at + ms(160) < last && last < began + ms(1750), "{:?}", last - began);
 }

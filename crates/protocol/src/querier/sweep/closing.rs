@@ -9,7 +9,8 @@ use tallyproof_sketch::WaitedFor;
 
 use super::{
     OpenQuery, OpenSweep,
-    flow::{Flow, Phase},
+    flow::Flow,
+    patience::{Terms, UsualWait, longer},
 };
 use crate::{Time, tuning::TUNING, wire::Seats};
 
@@ -19,27 +20,14 @@ const SMALL_COUNT: u32 = 5;
 /// A far store that is silent gets this many round trips, if that is longer than the long patience.
 const TRIPS: u32 = 4;
 
-/// A part's first silence is sat out for this long even after the last moment, since its link may be out.
-const LONGEST_OUTAGE: Duration = Duration::from_millis(1330);
-
 /// Each answer takes a few milliseconds in a large sweep, and too many at once would let the socket overflow.
 const ANSWERS_PER_TICK: usize = 8;
-
-/// How patient one query is.
-#[derive(Clone, Copy)]
-pub struct Terms {
-    /// How late a host may be that has never been late before.
-    pub patience: Duration,
-    /// No news, and no patience, prolongs a wait beyond this.
-    pub last_moment: Time,
-    pub deadline: Time,
-}
 
 impl OpenSweep {
     /// Until when to wait for those hosts of a part that are `missing`, and why.
     pub(super) fn wait(&self, flow: &Flow, missing: Seats, terms: Terms) -> (Time, WaitedFor) {
         let (outlook, expected) = (&flow.outlook, flow.expected & missing);
-        let mut longest = self.usual_wait(flow, missing, terms);
+        let mut longest = self.usual_wait().of(flow, missing, terms);
         let mut allow = |until, reason| longest = longer(longest, (until, reason));
         if !(expected & outlook.very_slow).is_empty() {
             allow(terms.last_moment, WaitedFor::SlowHosts);
@@ -62,69 +50,8 @@ impl OpenSweep {
         longest
     }
 
-    /// The same, with no allowance for hosts or routes that are known to be poor.
-    pub(super) fn usual_wait(
-        &self,
-        flow: &Flow,
-        missing: Seats,
-        terms: Terms,
-    ) -> (Time, WaitedFor) {
-        let (outlook, long) = (&flow.outlook, TUNING.long_patience);
-        let (expected, resting) = (flow.expected & missing, flow.resting & missing);
-        let mut until = Time::default();
-        let mut allow = |time| until = until.max(time);
-        let silent_for = |it: Duration| {
-            (flow.news_at + it).min(terms.last_moment.max(flow.due_at() + it.min(LONGEST_OUTAGE)))
-        };
-        // Neighbours seldom crash together, and the more of the tolerance they use, the more they matter.
-        let weight = |hosts: Seats| (hosts.len() as f64 / self.tolerated.max(1) as f64).min(1.0);
-
-        if !(flow.absent & missing).is_empty() {
-            allow(flow.return_at.min(terms.last_moment.max(flow.due_at())) + TUNING.longest_pause);
-        }
-        if !(flow.unnamed() & missing).is_empty() {
-            allow(flow.unnamed_until.min(terms.last_moment));
-        }
-        if !resting.is_empty() {
-            let share = (long + outlook.trip).mul_f64(weight(resting)).saturating_sub(outlook.trip);
-            allow(silent_for(share).min(flow.bulk_at + share));
-        }
-        if expected.is_empty() {
-            return (until, WaitedFor::MissingHosts);
-        }
-        allow(self.tried_at(flow, terms.last_moment));
-        let together = (expected.len() - 1) as f64 / (2 * TUNING.few_hosts) as f64;
-        allow(silent_for(long.mul_f64((together + weight(expected)).min(1.0))));
-        // A part that was late may be behind a queue, which its repeats meet too.
-        let queue = (flow.news_at - flow.due_at()).min(flow.sample.unwrap_or_default());
-        allow(silent_for((queue / 2).min(long)));
-        // Where hosts are often slow, so are links, and a slow host's first try may meet an outage.
-        let retry = match terms.patience == TUNING.wary_patience {
-            true => TUNING.longest_pause * 3 / 2 - outlook.slack,
-            false => Duration::ZERO,
-        };
-        allow(flow.late_at(terms.patience + retry).min(terms.last_moment));
-        if !flow.lacks_most() {
-            return (until, WaitedFor::MissingHosts);
-        }
-        // If nobody at all is heard, it may be the querier's own link that is out.
-        let own_link = if self.heard == 0 { TUNING.wary_patience } else { Duration::ZERO };
-        let silent_until = silent_for(long) + own_link;
-        longer((until, WaitedFor::MissingHosts), (silent_until, WaitedFor::SilentStores))
-    }
-
-    /// When every relay has had the time for two tries. No host is given up on the word of one relay, even
-    /// after the last moment. A primary that gathers receipts early can shorten its part's trip, but not the fleet's.
-    fn tried_at(&self, flow: &Flow, last_moment: Time) -> Time {
-        let trip = flow.outlook.trip.max(self.median_trip) + TUNING.shortest_pause;
-        match flow.phase {
-            Phase::Stragglers { since, shared_since } => {
-                (since + trip).min(last_moment).max(shared_since + trip + TUNING.shortest_pause)
-            }
-            Phase::Shared { since } if flow.expected.len() > TUNING.few_hosts => since + trip,
-            Phase::Shared { since } => (since + trip).max(last_moment),
-            Phase::Unasked | Phase::Primary => flow.due_at() + TUNING.long_patience,
-        }
+    pub(super) fn usual_wait(&self) -> UsualWait {
+        UsualWait { tolerated: self.tolerated, median_trip: self.median_trip, heard: self.heard }
     }
 
     /// When a part's missing witnesses are given up. Their hosts have only just been heard, so they are
@@ -265,11 +192,6 @@ impl OpenSweep {
             && self.wait_before_blaming(now, query).is_none();
         has_waited && self.direct.is_complete(now, query, &self.receipts)
     }
-}
-
-/// Of two waits that end together, the second gives the reason.
-fn longer(first: (Time, WaitedFor), second: (Time, WaitedFor)) -> (Time, WaitedFor) {
-    std::cmp::max_by_key(first, second, |it| it.0)
 }
 
 impl OpenQuery {

@@ -34,6 +34,8 @@ pub struct Outlook {
     pub slack: Duration,
     /// Whether that is much longer than for most parts.
     pub is_far: bool,
+    /// The hosts that were last heard with no time left for a retry.
+    pub nearly_late: Seats,
     /// The hosts that have lately been late, and those of them that had no time for a second trip.
     pub slow: Seats,
     pub very_slow: Seats,

@@ -16,6 +16,7 @@ mod low_ranks;
 mod opening;
 mod orders;
 mod own_time;
+mod patience;
 mod query;
 mod receipts;
 mod replies;
@@ -38,13 +39,13 @@ use tallyproof_registry::{AgentId, RelayId, StoreId};
 use tallyproof_sketch::{HostCounts, Serial};
 
 use self::{
-    closing::Terms,
     direct::Direct,
     flow::{Flow, Outlook},
     hiding::Surge,
     lag::Lag,
     opening::Arrivals,
     own_time::Freezes,
+    patience::Terms,
     reports::Reports,
     routes::Orders,
     survey::{ROUTES_TO_RELAY, Survey},
@@ -569,6 +570,7 @@ fn plan_flows(
             is_far: is_far(part)
                 && topology.parts_beside(part).all(|it| learned[it].trips.is_steady()),
             slack: learned[part].trips.slack(),
+            nearly_late: learned[part].nearly_late,
             slow: learned[part].slow.at(now),
             very_slow: learned[part].very_slow.at(now),
             is_fragile: fleet.may_lack_routes(now, topology, part),

@@ -6,8 +6,8 @@ use rand::{Rng, seq::IteratorRandom};
 
 use super::{
     OpenSweep, Presence,
-    closing::Terms,
     flow::{Flow, Outlook, Phase},
+    patience::Terms,
     routes::{copies, fewer, routes},
     survey::ROUTES_TO_RELAY,
 };

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tallyproof_sketch::{HostCounts, WaitedFor};
 
-use super::{OpenQuery, OpenSweep, closing::Terms};
+use super::{OpenQuery, OpenSweep, patience::Terms};
 use crate::{Time, tuning::TUNING, wire::Seats};
 
 /// A shorter gap between two ticks may be one tick's work.
@@ -62,7 +62,7 @@ impl OpenSweep {
             for (part, flow) in self.flows.iter().enumerate().filter(|it| query.waits_for(it.0)) {
                 let counts = self.receipts.counts_of(part, seats(part));
                 all += counts;
-                if counts.unheard > 0 && now < self.usual_wait(flow, seats(part), terms).0 {
+                if counts.unheard > 0 && now < self.usual_wait().of(flow, seats(part), terms).0 {
                     coming += counts.unheard;
                 }
             }

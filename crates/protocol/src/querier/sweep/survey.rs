@@ -109,3 +109,14 @@ impl Survey {
         TUNING.longest_pause.mul_f64((excess / 2.0).clamp(0.0, 2.0))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_more_flows_lack_something_the_less_often_each_repeats() {
+        let queue = |lacking| Survey { parts: 1600, lacking, ..Survey::default() }.queue();
+        assert_eq!([300, 600, 1500].map(|it| queue(it).as_millis()), [0, 80, 320]);
+    }
+}

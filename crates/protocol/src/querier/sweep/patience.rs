@@ -1,0 +1,183 @@
+//! How long a part's receipts are waited for, where no host or route of it is known to be poor.
+
+use std::time::Duration;
+
+use tallyproof_sketch::WaitedFor;
+
+use super::flow::{Flow, Phase};
+use crate::{Time, tuning::TUNING, wire::Seats};
+
+/// A part's first silence is sat out for this long even after the last moment, since its link may be out.
+const LONGEST_OUTAGE: Duration = Duration::from_millis(1330);
+
+/// How patient one query is.
+#[derive(Clone, Copy)]
+pub struct Terms {
+    /// How late a host may be that has never been late before.
+    pub patience: Duration,
+    /// No news, and no patience, prolongs a wait beyond this.
+    pub last_moment: Time,
+    pub deadline: Time,
+}
+
+/// What the wait for one part takes from the whole sweep.
+pub struct UsualWait {
+    pub tolerated: usize,
+    pub median_trip: Duration,
+    pub heard: usize,
+}
+
+impl UsualWait {
+    /// Until when to wait for those hosts of a part that are `missing`, and why.
+    pub fn of(&self, flow: &Flow, missing: Seats, terms: Terms) -> (Time, WaitedFor) {
+        let (outlook, long) = (&flow.outlook, TUNING.long_patience);
+        let (expected, resting) = (flow.expected & missing, flow.resting & missing);
+        let mut until = Time::default();
+        let mut allow = |time| until = until.max(time);
+        let silent_for = |it: Duration| {
+            (flow.news_at + it).min(terms.last_moment.max(flow.due_at() + it.min(LONGEST_OUTAGE)))
+        };
+        // Neighbours seldom crash together, and the more of the tolerance they use, the more they matter.
+        let weight = |hosts: Seats| (hosts.len() as f64 / self.tolerated.max(1) as f64).min(1.0);
+
+        if !(flow.absent & missing).is_empty() {
+            allow(flow.return_at.min(terms.last_moment.max(flow.due_at())) + TUNING.longest_pause);
+        }
+        if !(flow.unnamed() & missing).is_empty() {
+            allow(flow.unnamed_until.min(terms.last_moment));
+        }
+        if !resting.is_empty() {
+            let share = (long + outlook.trip).mul_f64(weight(resting)).saturating_sub(outlook.trip);
+            allow(silent_for(share).min(flow.bulk_at + share));
+        }
+        if expected.is_empty() {
+            return (until, WaitedFor::MissingHosts);
+        }
+        allow(self.tried_at(flow, terms.last_moment));
+        let together = (expected.len() - 1) as f64 / (2 * TUNING.few_hosts) as f64;
+        allow(silent_for(long.mul_f64((together + weight(expected)).min(1.0))));
+        // A part that was late may be behind a queue, which its repeats meet too.
+        let queue = (flow.news_at - flow.due_at()).min(flow.sample.unwrap_or_default());
+        allow(silent_for((queue / 2).min(long)));
+        // A host that needs all of the patience may also lose its first try.
+        let may_need_it = terms.patience == TUNING.wary_patience
+            || (terms.patience == TUNING.short_patience
+                && !(expected & outlook.nearly_late).is_empty());
+        let retry = match may_need_it {
+            true => TUNING.longest_pause * 3 / 2 - outlook.slack,
+            false => Duration::ZERO,
+        };
+        allow(flow.late_at(terms.patience + retry).min(terms.last_moment));
+        if !flow.lacks_most() {
+            return (until, WaitedFor::MissingHosts);
+        }
+        // If nobody at all is heard, it may be the querier's own link that is out.
+        let own_link = if self.heard == 0 { TUNING.wary_patience } else { Duration::ZERO };
+        let silent_until = silent_for(long) + own_link;
+        longer((until, WaitedFor::MissingHosts), (silent_until, WaitedFor::SilentStores))
+    }
+
+    /// When every relay has had the time for two tries. No host is given up on the word of one relay, even
+    /// after the last moment. A primary that gathers receipts early can shorten its part's trip, but not the fleet's.
+    fn tried_at(&self, flow: &Flow, last_moment: Time) -> Time {
+        let trip = flow.outlook.trip.max(self.median_trip) + TUNING.shortest_pause;
+        match flow.phase {
+            Phase::Stragglers { since, shared_since } => {
+                (since + trip).min(last_moment).max(shared_since + trip + TUNING.shortest_pause)
+            }
+            Phase::Shared { since } if flow.expected.len() > TUNING.few_hosts => since + trip,
+            Phase::Shared { since } => (since + trip).max(last_moment),
+            Phase::Unasked | Phase::Primary => flow.due_at() + TUNING.long_patience,
+        }
+    }
+}
+
+/// Of two waits that end together, the second gives the reason.
+pub fn longer(first: (Time, WaitedFor), second: (Time, WaitedFor)) -> (Time, WaitedFor) {
+    std::cmp::max_by_key(first, second, |it| it.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use tallyproof_registry::StoreId;
+
+    use super::{super::flow::Outlook, *};
+
+    const TRIP: Duration = Duration::from_millis(200);
+
+    fn at(ms: u64) -> Time {
+        Duration::from_millis(ms).into()
+    }
+
+    fn seats(range: Range<u8>) -> Seats {
+        range.collect()
+    }
+
+    /// A part of 100 hosts, for which every relay has been asked since time zero.
+    fn flow(resting: Seats) -> Flow {
+        let (slack, nearly_late, slow, very_slow, is_far, is_fragile) = Default::default();
+        let outlook = Outlook {
+            store: StoreId(0),
+            routes: 9,
+            asked_at: at(0),
+            trip: TRIP,
+            slack,
+            is_far,
+            nearly_late,
+            slow,
+            very_slow,
+            is_fragile,
+        };
+        let mut flow = Flow::new(outlook, seats(0..100), resting, Seats::default());
+        flow.phase = Phase::Stragglers { since: at(0), shared_since: at(0) };
+        flow
+    }
+
+    fn waits_until(flow: &Flow) -> Time {
+        let terms =
+            Terms { patience: TUNING.short_patience, last_moment: at(3000), deadline: at(4300) };
+        let rule = UsualWait { tolerated: 8000, median_trip: TRIP, heard: 400_000 };
+        rule.of(flow, flow.expected | flow.absent, terms).0
+    }
+
+    #[test]
+    fn a_part_is_waited_for_by_how_many_hosts_it_lacks_and_no_longer_than_the_long_patience() {
+        let mut flow = flow(Seats::default());
+        assert_eq!(waits_until(&flow), at(1600));
+        for (heard, until) in [(0..60, 1600), (60..96, 725), (96..99, 540)] {
+            flow.hear(at(200), seats(heard));
+            assert_eq!((waits_until(&flow) - at(0)).as_millis(), until);
+        }
+        flow.hear(at(200), seats(99..100));
+        assert!(waits_until(&flow) <= at(200));
+    }
+
+    #[test]
+    fn no_news_extends_the_wait_beyond_the_last_moment() {
+        let mut flow = flow(Seats::default());
+        (0..20).for_each(|seat| flow.hear(at(200 * u64::from(seat)), Seats::only(seat)));
+        assert_eq!(waits_until(&flow), at(3000));
+    }
+
+    #[test]
+    fn a_part_is_timed_by_its_median_host() {
+        let mut flow = flow(Seats::default());
+        let timed = [(10, 0..40), (150, 40..60), (900, 60..100)].map(|(ms, heard)| {
+            flow.hear(at(ms), seats(heard));
+            flow.sample.map(|it| it.as_millis())
+        });
+        assert_eq!(timed, [None, Some(150), Some(150)]);
+    }
+
+    #[test]
+    fn resting_hosts_are_waited_for_again_once_most_of_them_are_back() {
+        let mut flow = flow(seats(0..20));
+        flow.hear(at(200), seats(20..100));
+        assert!(waits_until(&flow) <= at(200) + TUNING.longest_pause);
+        flow.hear(at(250), seats(0..11));
+        assert!(flow.expected == seats(11..20));
+        assert!(waits_until(&flow) >= at(250) + TUNING.long_patience);
+    }
+}
