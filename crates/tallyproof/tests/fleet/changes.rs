@@ -141,6 +141,7 @@ fn every_change(rig: &Rig) -> Vec<(&'static str, &'static str, Value, u16)> {
         ("PUT /v1/settings", "", json!({ "check_in_s": 90 }), 204),
         ("PUT /v1/stores/{store}/lan", "s0", json!({ "lan": false }), 204),
         ("PUT /v1/stores/{store}/relays", "s0", rig.get("/v1/stores/s0/spare-relays"), 204),
+        ("PUT /v1/relays/{relay}/zone", "r1", json!({ "zone": "north" }), 204),
         ("POST /v1/keys/rotations", "", json!({}), 202),
         ("DELETE /v1/hosts/{host}", "h1", none(), 204),
         ("DELETE /v1/relays/{relay}", "r0", none(), 204),

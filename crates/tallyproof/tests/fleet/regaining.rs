@@ -55,6 +55,19 @@ fn a_longer_retention_is_back_before_any_answer_expires() {
 }
 
 #[test]
+fn relays_are_back_in_the_zones_that_they_were_given_since_the_backup() {
+    let mut rig = Rig::start(3, 2, 0);
+    rig.run(&["relay", "zone", "r1", "--to", "south"]);
+    ledger(&rig, "backup");
+    rig.add(&["r2".into()]);
+    rig.run(&["relay", "zone", "r0", "r2", "--to", "north"]);
+    rig.run(&["relay", "zone", "r1", "--none"]);
+    restore_whole(&mut rig);
+    let zones = ["r0", "r1", "r2"].map(|relay| rig.relay(relay)["zone"].take());
+    assert_eq!(json!(zones), json!(["north", null, "north"]));
+}
+
+#[test]
 fn a_host_that_was_rebuilt_under_a_barred_name_is_a_member_after_the_next_restore() {
     let mut rig = Rig::start(3, 1, 0);
     rig.enrol_all(&["h0".into()]);
