@@ -9,12 +9,14 @@ mod carriers;
 mod closing;
 mod direct;
 mod flow;
+mod hiding;
 mod lag;
 mod load;
 mod low_ranks;
 mod opening;
 mod orders;
 mod own_time;
+mod patience;
 mod query;
 mod receipts;
 mod replies;
@@ -37,12 +39,13 @@ use tallyproof_registry::{AgentId, RelayId, StoreId};
 use tallyproof_sketch::{HostCounts, Serial};
 
 use self::{
-    closing::Terms,
     direct::Direct,
     flow::{Flow, Outlook},
+    hiding::Surge,
     lag::Lag,
     opening::Arrivals,
     own_time::Freezes,
+    patience::Terms,
     reports::Reports,
     routes::Orders,
     survey::{ROUTES_TO_RELAY, Survey},
@@ -123,6 +126,7 @@ pub struct OpenSweep {
     /// How many hosts may be unheard in a verified answer, and how many have been heard.
     tolerated: usize,
     heard: usize,
+    last_surge: Surge,
     /// When the median part should have brought its receipts and witnesses. A query waits no longer
     /// than that for a store outside its scope.
     usually_done_at: Time,
@@ -241,6 +245,7 @@ impl OpenSweep {
             median_trip,
             tolerated,
             heard: 0,
+            last_surge: Surge::default(),
             usually_done_at: now + spread + median_trip * 9 / 4,
             terms,
             orders: Orders::default(),
@@ -274,6 +279,7 @@ impl OpenSweep {
         if std::mem::replace(&mut self.survey, survey).is_stalled && !survey.is_stalled {
             (0..self.flows.len()).for_each(|part| self.wait_anew(now, part));
         }
+        self.note_surge(now);
         self.learn_of_slow_hosts(now, fleet);
         let mut short = std::mem::take(&mut self.short);
         short.sort_unstable();
@@ -564,6 +570,7 @@ fn plan_flows(
             is_far: is_far(part)
                 && topology.parts_beside(part).all(|it| learned[it].trips.is_steady()),
             slack: learned[part].trips.slack(),
+            nearly_late: learned[part].nearly_late,
             slow: learned[part].slow.at(now),
             very_slow: learned[part].very_slow.at(now),
             is_fragile: fleet.may_lack_routes(now, topology, part),
