@@ -156,6 +156,7 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [large-files](large-files.md) | Scanning in pieces, with rules that admit what they cannot tell | A marker in 65 MiB was called clean. One in 2 GiB is found within 18 MB. |
 | [host-page](host-page.md) | A host sends its files over HTTPS when a question asks, over group values in pieces | Chosen by reasoning. Ten indicators take one question and 0.4 s. |
 | [console](console.md) | A sentence before the count, and no framework | Chosen from screenshots. |
+| [hunts](hunts.md) | Short hashes over the path with no relay, over text or a dictionary | 757 bytes up for each host, against 1,889. |
 
 ## Internal attacks and audits
 

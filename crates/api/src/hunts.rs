@@ -134,6 +134,8 @@ pub struct Hunt {
     pub without_value: Vec<CauseCount>,
     /// How many matches know only part of their list, and have given that.
     pub partial: u64,
+    /// How many of `not_matched` may match after all: they may have a copy, or had only just started.
+    pub unsure: u64,
     /// How many hosts matched, and have since said no or left the fleet.
     pub cleared: u64,
     /// How many of the matches are signed by their hosts.

@@ -137,13 +137,13 @@ pub fn describe(
     }
     let has_returned =
         |&it: &u32| leases.latest(AgentId(it)).is_some_and(|it| it.at_s > hunt.terms.started_s);
-    if hunt.closed.is_some()
-        && let hasty @ 1.. = unsettled.iter().filter(has_returned).count()
-    {
+    let hasty =
+        Hosts::from_iter(unsettled.iter().filter(|it| hunt.closed.is_none() || has_returned(it)));
+    if hunt.closed.is_some() && !hasty.is_empty() {
         warnings.push(format!(
             "It closed soon after a no from {} that had only just started, and may match by now. \
              A hunt with `--settle 10m` waits for that.",
-            plural(hasty as u64, "host")
+            plural(hasty.len(), "host")
         ));
     }
     if let Some(error) = error {
@@ -163,6 +163,7 @@ pub fn describe(
         values,
         without_value,
         partial,
+        unsure: (doubted | hasty).len(),
         cleared,
         signed,
         lists: hunt.terms.lists.clone(),

@@ -275,6 +275,7 @@ fn a_hunt_takes_back_the_no_of_a_host_that_turns_out_to_have_a_copy() {
     rig.client_as("h0").until_done(|it| it.post("/v1/clones", &copy)).unwrap();
     assert_eq!(await_field(&rig, "open", "not_matched", 0)["pending"], 2);
     eventually("the closed hunt warns", || rig.run(&["hunt", "show", "done"]).contains("a copy"));
+    await_field(&rig, "done", "unsure", 1);
     rig.run(&["host", "clones", "--dismiss", "h0"]);
     await_field(&rig, "open", "not_matched", 1);
 }
