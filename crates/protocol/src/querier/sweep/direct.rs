@@ -377,9 +377,14 @@ impl OpenSweep {
         // More asking would only add to the load that has made so many hosts late.
         let is_strained = is_lagging || self.heard == 0;
         if !fits {
-            // No relay can tell whom it may still hide. Hosts that relays have cut off before go first.
+            // No relay can tell whom it may still hide. The parts that most questions need go first,
+            // and of those the hosts that relays have cut off before.
             due.shuffle(rng);
-            due.sort_by_key(|&(part, seats, _)| (seats & receipts.cut_off[part]).is_empty());
+            due.sort_by_cached_key(|&(part, seats, _)| {
+                let sparing =
+                    self.queries.iter().filter(|it| !it.is_answered && !it.waits_for(part));
+                (sparing.count(), (seats & receipts.cut_off[part]).is_empty())
+            });
             room = if is_final && !is_strained { room } else { 0 };
         }
         for (part, seats, is_needed) in due {
