@@ -38,15 +38,13 @@ Two causes are left.
 - A host that returns alone gets no second call, since no other has replied.
 - The receipt in the reply to a call is thrown away, and the host is asked afresh. An agent sends only its first two replies in three copies. The second call can leave while the first reply is on its way, and then uses up the other. In the three failures that were traced, the host sent two full replies, and then two or three single copies, and was never counted.
 
-| Tried, and not merged | Five hosts, of 300 | One host, of 500 |
+| Tried on 0.2.1 | Five hosts, of 300 | One host, of 500 |
 |---|--:|--:|
 | Call every such host again at the next tick | Not run | 4 of 200 |
 | Count the receipt in the reply to a call | 0 | Not run |
 | That, and call every such host again after 40 ms | 0 | 0 |
 
-The last is [a patch](../../experiments/patches/count-a-returning-host.patch) of `d59a6324`, with a test. Only the tests of the direct path have been run with it.
-
-The last would still miss about one lone host in 4,000, by arithmetic. It doubles the calls to dead hosts, within the present limits, and that cost was not measured.
+**Fixed** by the last, in the new timing core. [A lone host](../calling-hosts-that-are-down.md) was then missed in 0 of 4,000 draws, against 75.
 
 ## The others
 
@@ -54,7 +52,7 @@ The last would still miss about one lone host in 4,000, by arithmetic. It double
 
 **No trial of another querier.** This [was known](../strict-checks.md#tests-of-timing-j41-j42), at 7 of 12, and `such_answers_start_one_on_every_seed` is its expected failure. The plain test demands its first seed, so about half of all changes to the draws will fail it. It was not traced further.
 
-**Slow matches.** They are 2 s slow, so they are asked for their witnesses ahead of their receipts. In the trace of one, the first such request went in a single copy and brought nothing, and the next left 640 ms later. The answer was given after 3.0 s of its 4, about 0.2 s before that witness was due. Three missing witnesses of 23 make it `suspect`.
+**Slow matches.** They are 2 s slow, so they are asked for their witnesses ahead of their receipts. In the trace of one, the first such request went in a single copy and brought nothing, and the next left 640 ms later. The answer was given after 3.0 s of its 4, about 0.2 s before that witness was due. Three missing witnesses of 23 make it `suspect`. **Fixed:** every relay now asks such hosts at once, since they have no time for a second trip. In the new timing core the test failed on 6 of 20 draws without that, and on 0 of 41 with it.
 
 **A link that narrows.** The test looks at the eleventh sweep after the link has narrowed. That sweep overflowed the queue in 17 draws, and in one more another store took 801 ms where 793 are allowed, which looks like chance. It is not just slow to settle: in one run of 30 sweeps, 5 of the last 20 overflowed, and one of those lost 1,154 datagrams. Each relay has a budget of its own, the relay that sends most keeps changing, and a budget that has been tried never falls below 100 kB/s, which is more than this link's 96. Which of those is to blame was not isolated.
 

@@ -31,7 +31,7 @@ No test needs the rule that the whole fleet's unheard count: the sweep that woul
 **Still open.**
 
 - A copied address does not work behind a NAT that gives each querier another port.
-- The one request to a host that is back goes in three copies each way, so at 20% loss it is lost about once in 60 sweeps.
+- At 20% loss, [both calls](../calling-hosts-that-are-down.md) to a host that is back are lost about once in 4,000 sweeps.
 
 With no attacker, seeds 9,801,022 and 9,704,651 leave a host in reach unheard on a slow link when the path is open. The first passes with it blocked. The cause has not been traced.
 The test is `so_do_those_with_a_large_store_on_a_slow_link` in `crates/lab/src/simulator/seeds/mod.rs`.
