@@ -25,6 +25,12 @@ Both lines also called their formats datagrams 5 and evidence 4. In a trial, the
 
 Evidence has an `extensions` object under its signature. A verifier skips what it does not know there, and still refuses an unknown field anywhere else. So an extension must not change the count, the interval or the status.
 
+## The trial
+
+We ran the programs of `fd6e1ac4` as 3 queriers, 6 relays and 24 agents, on three real LANs at 20% loss. We then upgraded the queriers and relays, and answers were verified again 4.5 s after the first was stopped. Last we upgraded one store's agents, and half of another's.
+
+All 120 answers, plain, by a value and by store, were `verified` and right, and named no relay or store. The slowest took 0.22 s. Old matches were in the group `too_old`. In the mixed store, 4 of 8 hosts were heard over the LAN after the grouped questions, and all 8 after the plain ones. This was one run, and is not in CI, where `groups/old_agents.rs` plays old agents.
+
 ## What is left
 
 - A relay drops an extension of a receipt that it does not know, since it cannot fold it. So relays are upgraded before a querier asks for a new one. Agents need not be.

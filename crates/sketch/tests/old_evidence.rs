@@ -8,6 +8,8 @@
 //! store switched off. Its intervals took those for random hosts.
 //! Those in `round-4/` are from commit 23f36eb5, on 60 hosts of which two were switched off: a
 //! question that failed on 18, and one about a host that was off.
+//! Those in `round-5/` are from commit fd6e1ac4, on 24 hosts: groups with a packed hash, two long
+//! values that start alike, and a failure.
 //! Each `.answer.json` is what that release's `tallyproof verify --json` printed, but for the keys.
 
 use std::{fs, path::Path};
@@ -41,12 +43,23 @@ fn old_evidence_gives_the_answer_that_it_gave_then() {
     let first = ["round-1/verified", "round-1/suspect", "round-1/proof"];
     let second = ["round-2/sampled", "round-2/census", "round-2/suspect"];
     let third = ["round-3/none", "round-3/grouped", "round-4/failing", "round-4/off"];
-    for name in first.into_iter().chain(second).chain(third) {
+    for name in first.into_iter().chain(second).chain(third).chain(["round-5/grouped"]) {
         let now = json!(verify(&read(name), &registry(name)).unwrap());
         for (field, then) in value(&format!("{name}.answer")).as_object().unwrap() {
             assert_eq!(&now[field], then, "{field} of {name}");
         }
     }
+}
+
+#[test]
+fn in_old_evidence_the_matches_that_signed_have_their_values() {
+    let (name, registry) = ("round-5/grouped", registry("round-5/grouped"));
+    let lists = HostLists::from_evidence(&read(name)).unwrap();
+    let value_of = lists.values(&registry).unwrap().unwrap();
+    let matches = lists.get(&registry, HostState::Matched).unwrap().unwrap().agents;
+    let values = Vec::from_iter(matches.into_iter().filter_map(&*value_of));
+    let hashes = values.iter().filter(|it| it.value == "0f".repeat(32)).count();
+    assert_eq!((values.len(), hashes), (12, 4));
 }
 
 /// Only an answer whose `interval` allows for every absent host has a `likely_interval`.

@@ -1,7 +1,9 @@
 //! A fleet is upgraded a node at a time.
 
 use serde::{Serialize, Serializer, ser::SerializeTuple};
-use tallyproof_protocol::wire::{AGENT_VERSION, Down, Frame, Kind, LinkKey, More, Up, VERSION, split_to_fit};
+use tallyproof_protocol::wire::{
+    AGENT_VERSION, Down, Frame, Kind, LinkKey, More, Up, VERSION, split_to_fit,
+};
 use tallyproof_sketch::Status;
 
 use crate::{

@@ -16,6 +16,7 @@ const GROUPS_SHOWN: usize = 20;
 
 /// A chart has room for a SHA-256. A longer label would push every bar off the screen.
 const LABEL_CHARS: usize = 64;
+const END_CHARS: usize = 15;
 
 /// List the groups of a saved answer with their hosts, rarest first
 #[derive(Args)]
@@ -71,9 +72,9 @@ pub fn chart(answer: &Answer, in_full: bool) -> Vec<String> {
     };
     let row = |label: String, count: u64, [low, high]: [u64; 2]| {
         let cells = (count * BAR_CELLS).div_ceil(largest.count.max(1)).min(BAR_CELLS);
-        let end = label.char_indices().nth(LABEL_CHARS).filter(|_| !in_full && groups.len() > 1);
+        let label = if in_full || groups.len() == 1 { label } else { shortened(&label) };
         [
-            (PLAIN, end.map_or(format!("  {label}"), |(at, _)| format!("  {}…", &label[..at]))),
+            (PLAIN, format!("  {label}")),
             (BLUE, "█".repeat(cells as usize)),
             (BOLD, format!("{:>8}", explain::group_figure(answer, count, [low, high]))),
             (DIM, range(answer, [low, high])),
@@ -103,6 +104,16 @@ pub fn chart(answer: &Answer, in_full: bool) -> Vec<String> {
     lines
 }
 
+/// It keeps the end, where long values differ most often, and where a cut one has its digest.
+fn shortened(label: &str) -> String {
+    let all = Vec::from_iter(label.chars());
+    if all.len() <= LABEL_CHARS {
+        return label.into();
+    }
+    let end = all[all.len() - END_CHARS..].iter().skip_while(|&&it| it == '…');
+    all[..LABEL_CHARS - END_CHARS].iter().chain(&['…']).chain(end).collect()
+}
+
 /// Empty unless the answer is verified, since otherwise the interval's upper end is unreliable.
 fn range(answer: &Answer, [low, high]: [u64; 2]) -> String {
     match answer.status == Status::Verified && low < high {
@@ -120,4 +131,20 @@ fn summary(it: &GroupsSummary) -> [String; 2] {
         format!("  sum {sum}, least {least}, greatest {greatest}, mean {mean}"),
         format!("  {}", percentiles.join(", ")),
     ]
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyproof_sketch::values::HostValue;
+
+    use super::*;
+
+    #[test]
+    fn long_values_that_start_alike_have_different_labels_in_a_chart() {
+        for start in ["x".repeat(100), "x".repeat(2000)] {
+            let [one, other] = ["a", "b"]
+                .map(|end| shortened(&HostValue::string(&format!("{start}{end}")).shown().label()));
+            assert!(one != other && one.chars().count() <= LABEL_CHARS + 1, "{one}");
+        }
+    }
 }

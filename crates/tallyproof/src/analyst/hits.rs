@@ -39,8 +39,10 @@ struct Row {
 pub fn by_host(answer: &Answer, client: &Client, in_full: bool) -> Result<Vec<String>> {
     let path = format!("/v1/queries/{}/export?format=jsonl&state=matched", answer.id);
     let reply = client.get(&path)?.success()?;
-    let rows: Vec<Row> = Deserializer::from_slice(&reply.body).into_iter().collect::<Result<_, _>>()?;
-    let mut hosts = Vec::from_iter(rows.into_iter().filter_map(|it| Some((it.host, entries(&it.value?)))));
+    let rows: Vec<Row> =
+        Deserializer::from_slice(&reply.body).into_iter().collect::<Result<_, _>>()?;
+    let mut hosts =
+        Vec::from_iter(rows.into_iter().filter_map(|it| Some((it.host, entries(&it.value?)))));
     let more =
         hosts.split_off(if in_full { hosts.len() } else { hosts.len().min(HOSTS_SHOWN) }).len();
     let row = |(host, entries): &(String, String)| {
@@ -64,7 +66,9 @@ fn entries(shown: &Shown) -> String {
     match &shown.value {
         Value::Array(all) => Vec::from_iter(all.iter().filter_map(Value::as_str)).join(", "),
         Value::String(start) => start.trim_matches(['[', '"', ',']).replace("\",\"", ", ") + "…",
-        _ if shown.failed && !shown.too_old => "(failed, as it does while a list is on its way)".into(),
+        _ if shown.failed && !shown.too_old => {
+            "(failed, as it does while a list is on its way)".into()
+        }
         _ => shown.label(),
     }
 }

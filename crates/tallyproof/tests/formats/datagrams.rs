@@ -5,9 +5,9 @@ use serde::de::DeserializeOwned;
 use tallyproof_hunts::{Piece, Request};
 use tallyproof_protocol::content::{Catalogue, Cover};
 use tallyproof_protocol::wire::{
-    AGENT_VERSION, Aggregate, Announcement, Call, Contents, Definitions, Down, Errand, Frame, FromAgent, Kind,
-    LinkKey, Missing, MovedStore, Order, Poll, Pong, Prompt, QueriersHash, Seats, Sweep, ToAgent,
-    ToCollector, Up, VERSION,
+    AGENT_VERSION, Aggregate, Announcement, Call, Contents, Definitions, Down, Errand, Frame,
+    FromAgent, Kind, LinkKey, Missing, MovedStore, Order, Poll, Pong, Prompt, QueriersHash, Seats,
+    Sweep, ToAgent, ToCollector, Up, VERSION,
 };
 use tallyproof_registry::{AgentId, Bytes, RelayId, StoreId};
 use tallyproof_sketch::{AskOptions, Receipt, ReceiptKey, Verdict, values::HostValue};
@@ -123,7 +123,8 @@ fn add_packed_fields(samples: &mut Samples) {
 fn add_values(samples: &mut Samples) {
     let (key, value) = (receipt_key(), HostValue::string("7.2"));
     let (fingerprints, verdicts) = ([value.fingerprint(&DIGEST); 2], [Verdict::Match; 2]);
-    let grouped = key.seal_with(&DIGEST, AgentId(7), 2, verdicts.into_iter().collect(), &fingerprints);
+    let grouped =
+        key.seal_with(&DIGEST, AgentId(7), 2, verdicts.into_iter().collect(), &fingerprints);
     samples.postcard("a receipt with fingerprints", &grouped);
     let mut aggregate = Aggregate::single(3, receipt(2));
     assert!(aggregate.insert(70, grouped));

@@ -11,6 +11,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 pub struct Examples {
     /// In postcard, by the name of their type.
     given: BTreeMap<&'static str, &'static [u8]>,
+    lacking: &'static [&'static str],
 }
 
 impl Examples {
@@ -18,6 +19,11 @@ impl Examples {
     pub fn given<T: Serialize>(mut self, value: T) -> Self {
         self.given.insert(type_name::<T>(), postcard::to_stdvec(&value).unwrap().leak());
         self
+    }
+
+    /// Leaves the fields of these names empty, as they were before a record gained them.
+    pub fn lacking(self, lacking: &'static [&'static str]) -> Self {
+        Self { lacking, ..self }
     }
 
     /// A value for each variant of each enum within `T`, named by the variants in it. Every option
@@ -139,7 +145,7 @@ impl Deserializer<'static> for &mut Maker<'_> {
         left: usize,
         visitor: V,
     ) -> Result<V::Value, Error> {
-        visitor.visit_seq(Fields { maker: self, left })
+        visitor.visit_seq(Fields { maker: self, left, names: &[] })
     }
 
     fn deserialize_newtype_struct<V: Visitor<'static>>(
@@ -153,10 +159,10 @@ impl Deserializer<'static> for &mut Maker<'_> {
     fn deserialize_struct<V: Visitor<'static>>(
         self,
         _: &str,
-        fields: &[&str],
+        names: &'static [&'static str],
         visitor: V,
     ) -> Result<V::Value, Error> {
-        self.deserialize_tuple(fields.len(), visitor)
+        visitor.visit_seq(Fields { maker: self, left: names.len(), names })
     }
 
     fn deserialize_enum<V: Visitor<'static>>(
@@ -186,6 +192,7 @@ impl Deserializer<'static> for &mut Maker<'_> {
 struct Fields<'a, 'b> {
     maker: &'a mut Maker<'b>,
     left: usize,
+    names: &'static [&'static str],
 }
 
 impl SeqAccess<'static> for Fields<'_, '_> {
@@ -197,6 +204,10 @@ impl SeqAccess<'static> for Fields<'_, '_> {
     ) -> Result<Option<S::Value>, Error> {
         let Some(left) = self.left.checked_sub(1) else { return Ok(None) };
         self.left = left;
+        if self.names.split_off_first().is_some_and(|it| self.maker.examples.lacking.contains(it)) {
+            let empty = &mut postcard::Deserializer::from_bytes(&[0]);
+            return seed.deserialize(empty).map(Some).map_err(de::Error::custom);
+        }
         self.maker.field(seed).map(Some)
     }
 }

@@ -1,3 +1,6 @@
+use std::collections::BTreeMap;
+
+use serde::Deserialize;
 use tallyproof_api::enrolment::{
     AgentApplication, Certificate, RelayApplication, RelayViewUpdate, Voucher,
 };
@@ -6,8 +9,8 @@ use tallyproof_registry::{
     AgentId, Amendment, Registry, RelayId, RelayView, RelayViewDelta, RotationStep,
 };
 use tallyproof_sketch::{
-    AgentSet, AskOptions, Evidence, Extensions, GroupValue, LateRecord, Obstacle, Opening, PerWitness, Query, Report, Statement,
-    Verdict, Witness, values::HostValue,
+    AgentSet, AskOptions, Evidence, Extensions, GroupValue, LateRecord, Obstacle, Opening,
+    PerWitness, Query, Report, Statement, Verdict, Witness, values::HostValue,
 };
 
 use crate::examples::Examples;
@@ -21,10 +24,13 @@ fn evidence_changes_only_with_its_version() {
         .given(Statement::VERSION)
         .given(AgentSet::from_iter([3, 70].map(AgentId)))
         .given(None::<GroupValue>)
-        .given(Extensions::new(Some(Obstacle::Overload)));
+        .given(Extensions::default());
     let mut samples = Samples::default();
     for (name, (statement, count, status, signature)) in examples.of() {
         samples.json(name, &Evidence { statement, count, status, signature });
+    }
+    for (name, obstacle) in examples.of::<Obstacle>() {
+        samples.json(format!("extensions: {name}"), &Extensions::new(Some(obstacle)));
     }
     samples.assert_are_those_in(&format!("evidence-{}.txt", u64::from(Statement::VERSION)));
 }
@@ -43,16 +49,25 @@ fn signed_records_change_only_with_their_versions() {
 #[test]
 fn stored_topology_changes_only_with_its_version() {
     let (examples, mut samples) = (Examples::default(), Samples::default());
-    for (name, registry) in examples.of::<Registry>() {
+    for (name, registry) in with_and_without_zones::<Registry>() {
         samples.bytes(format!("registry v1: {name}"), &registry.to_bytes());
     }
-    for (name, amendment) in examples.of::<Amendment>() {
+    for (name, amendment) in with_and_without_zones::<Amendment>() {
         samples.json(format!("amendment: {name}"), &amendment);
     }
     for (name, view) in examples.of::<RelayView>() {
         samples.encoded(format!("relay view 2: {name}"), &view.to_bytes(), &view);
     }
     samples.assert_are_those_in("stored-topology.txt");
+}
+
+/// The examples that earlier releases could write, and then those with zones and extra paths.
+fn with_and_without_zones<T: Deserialize<'static>>() -> Vec<(String, T)> {
+    let zones = BTreeMap::from([(RelayId(5), "a zone".to_owned())]);
+    let later = Examples::default().given(zones).of().into_iter().skip(1);
+    let mut all = Examples::default().lacking(&["zones", "extra_paths"]).of();
+    all.extend(later.map(|(name, it)| (format!("{name}, with zones"), it)));
+    all
 }
 
 fn add_testimony(samples: &mut Samples, examples: &Examples) {
@@ -64,7 +79,8 @@ fn add_testimony(samples: &mut Samples, examples: &Examples) {
     let mut witnesses = Vec::new();
     for (name, verdict) in examples.of::<Verdict>().into_iter().skip(1) {
         let opening = Opening::new(&key(1).number_secret(agent), &DIGEST, verdict);
-        let with_value = Opening { fingerprint: HostValue::string("7.2").fingerprint(&DIGEST), ..opening };
+        let with_value =
+            Opening { fingerprint: HostValue::string("7.2").fingerprint(&DIGEST), ..opening };
         for (version, opening, options) in [(1, opening, &plain), (3, with_value, &grouped)] {
             let seal = opening.seal(options.wording("true"));
             let witness = Witness::sign(&key(2), &DIGEST, agent, seal);
@@ -73,7 +89,9 @@ fn add_testimony(samples: &mut Samples, examples: &Examples) {
         }
     }
     let agent_key = |_| Some(key(2).public());
-    let report = |query: &_, witnesses: &[Witness]| Report::sign(&key(3), query, RelayId(200), witnesses.into(), agent_key).unwrap();
+    let report = |query: &_, witnesses: &[Witness]| {
+        Report::sign(&key(3), query, RelayId(200), witnesses.into(), agent_key).unwrap()
+    };
     samples.postcard("report v2 of a plain witness", &report(&DIGEST.into(), &witnesses[..1]));
     let queries = PerWitness::new([DIGEST, query.digest()]).unwrap();
     samples.postcard("report v3", &report(&queries, &witnesses[..2]));
@@ -84,7 +102,7 @@ fn add_testimony(samples: &mut Samples, examples: &Examples) {
 }
 
 fn add_registry(samples: &mut Samples, examples: &Examples) {
-    for (name, registry) in examples.of::<Registry>() {
+    for (name, registry) in with_and_without_zones::<Registry>() {
         let signed = String::from_utf8(registry.to_signed_json(&key(1))).unwrap();
         samples.text(format!("registry v1: {name}"), signed);
     }

@@ -74,7 +74,8 @@ fn two_relays_of_three_that_alter_fingerprints_or_texts_change_nothing() {
 
 #[test]
 fn a_relay_that_changes_a_seal_or_adds_a_value_to_it_is_convicted_and_the_groups_stand() {
-    let changes: [fn(&mut Seal); 2] = [|it| it.hash.0[9] ^= 1, |it| it.value = Some(Bytes([1; 64]))];
+    let changes: [fn(&mut Seal); 2] =
+        [|it| it.hash.0[9] ^= 1, |it| it.value = Some(Bytes([1; 64]))];
     for change in changes {
         let mut world = World::new(1200, 12, 3, 6);
         let (forger, registry) = (world.store_relays(0)[0], world.registry.clone());

@@ -123,8 +123,7 @@ pub async fn export(
     Path(id): Path,
     Query(WhichExport { format, state, host }): Query<WhichExport>,
 ) -> Result<Response, Refusal> {
-    let Saved { lists, values, registry } =
-        read(&ledger, &fleet, &id, state, Some(&token)).await?;
+    let Saved { lists, values, registry } = read(&ledger, &fleet, &id, state, Some(&token)).await?;
     let columns = [COLUMNS, if values.is_some() { VALUE_COLUMNS } else { "" }, "\r\n"].concat();
     let part = host.unwrap_or_default().to_lowercase();
     let (media_type, heading) = match format {
@@ -175,8 +174,7 @@ async fn read(
         };
         let states = if state.is_some() { state.as_slice() } else { saved.states() };
         let lists = states.iter().map(list).collect::<Result<_, Refusal>>()?;
-        let values =
-            if shows_values { saved.values(&registry).map_err(unreadable)? } else { None };
+        let values = if shows_values { saved.values(&registry).map_err(unreadable)? } else { None };
         Ok(Saved { lists, values, registry })
     })
     .await
@@ -226,9 +224,7 @@ impl Format {
                     let [host, store, region] = &[row.host, row.store, row.region].map(not_formula);
                     let row = Row { host, store, region, ..row };
                     match values {
-                        Some(it) => {
-                            csv.serialize((row, it(agent).map(cells).unwrap_or_default()))
-                        }
+                        Some(it) => csv.serialize((row, it(agent).map(cells).unwrap_or_default())),
                         None => csv.serialize(row),
                     }?;
                 }
