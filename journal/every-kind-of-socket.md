@@ -34,4 +34,6 @@ A host with no recorder still shows such a socket as not bound. There, a no abou
 
 ## Sockets that are not among a process's open files
 
-A tester hid a sniffer in two ways: by mapping a packet socket's ring and closing it, and in a thread that had called `unshare(CLONE_FILES)`. Both were a plain no. `/proc/net/packet` is now read in every namespace, so a packet socket is listed whoever holds it; a ring alone has the `pid` 0. Other threads' lists are read too, but reading all would cost threads times files. So past 256 files in a process, a thread costs one `stat`, and is read only if its list's length differs from the first's. That is no proof, and is a known issue. `kcmp` would be one, but the workspace forbids unsafe code. The added cost was not measured.
+A tester hid a sniffer in two ways: by mapping a packet socket's ring and closing it, and in a thread that had called `unshare(CLONE_FILES)`. Both were a plain no. `/proc/net/packet` is now read in every namespace, so a packet socket is listed whoever holds it; a ring alone has the `pid` 0. Other threads' lists are read too, but reading all would cost threads times files. So past 256 files in a process, a thread costs one `stat`, and is read only if its list's length differs from the first's. That is no proof. `kcmp` would be one, but the workspace forbids unsafe code. The added cost was not measured.
+
+So a socket that is in a table, and seems to have no holder, is looked for in the lists that were passed over. On a busy server most such sockets have just been closed, so the tables are listed again first. The kernel's own, such as an NFS client's, never have a holder, and beside a large JVM one search can take more than a reading's 0.3 s. So the search goes on in later readings, with a gap meanwhile, and is made once for each socket. A thread's socket that is in no table, or that another process holds too, is still missed.

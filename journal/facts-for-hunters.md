@@ -44,4 +44,4 @@ The kernel's count of forks saves nothing on a host where anything forks. A name
 
 ## More ways to start
 
-A tester's units and scripts found what `autostarts` denied. It now lists a script's `#!` line (so the test of crontabs expects it), where a link to a compiled program leads, the files that `pam_env`'s rules name, files under `%L`, `%D` and `%Y`, and a directory of drop-ins under each of its names. `enabled` follows `OnFailure`, `OnSuccess`, `Sockets`, `Slice`, mounts, slices and names with specifiers. A specifier that the file's name does not settle fits any text, which errs towards `enabled`. A quoted value's later lines are joined only for variables that are acted on: any other may be a private key, and a line of one can look like a path.
+A tester's units and scripts found what `autostarts` denied. It now lists a script's `#!` line (so the test of crontabs expects it), where a link to a compiled program leads, the files that `pam_env`'s rules name, files under `%L`, `%D` and `%Y`, and a directory of drop-ins under each of its names. `enabled` follows `OnFailure`, `OnSuccess`, `Sockets`, `Slice`, mounts, slices and names with specifiers. A specifier that the file's name does not settle fits any text, which errs towards `enabled`. A quoted value's later lines are joined only for variables that are acted on: any other may be a secret. Of those, each later line that names a file is an item by itself. A line of a private key can start with a slash, so beside a long line of base64, one that has only those letters must name a file that exists.

@@ -50,3 +50,23 @@ The comparisons with the real dpkg and rpm allow `==` to fail only against the i
 ## The other direction
 
 `"libc6" in source_packages` was still a plain no. The second reading now runs both ways, here only for names that are no source on the host. Debian's signed kernels have the source `linux-signed-amd64`, while advisories say `linux`, so they are listed under both. `Built-Using` would give that too, but also every library that was ever linked statically.
+
+## Names from open sets
+
+`"OpenSSL" in packages`, `libc6:amd64`, `os.id == "redhat"`, `os.version == "jammy"` and `has(row.nmae)` were still a plain no. The querier cannot refuse them, since a fleet may have any package, system or column.
+
+| Name | Chosen | Not chosen |
+|---|---|---|
+| A package in another case | It matches, as it already did on Windows, so that special case is gone | A second reading that fails: `!("OpenSSL" in packages)` would stay a wrong yes |
+| With an architecture | A second reading, which fails | A yes: the facts do not say which architecture is installed |
+| Another name of a system | The host that it may mean fails, by a table of 26 IDs and their full names, or by one slip of a letter | Refusing unknown IDs: tills run distributions of their makers' own. Comparing with `os.name` in a second reading: any text of the question, such as `"12"`, would be tried as the ID |
+| A code name | Every host whose version is a number fails | Looking in `os.name`: Ubuntu's has no code name |
+| A column | A row fails if it has one that is one slip away | Failing for any missing column: the manual tells analysts to guard keys with `has` |
+
+Windows searched a map from end to end for a key in another case, which for 40 names among 3,000 packages would pass the limit of steps. The search now narrows ranges of the sorted keys a letter at a time.
+
+The refusal now follows lists, maps and conditionals that a question builds. A value has a set of readings, and a test is a slip only if it is one under all. A literal that a loop gives is a slip only if every use of it is, because one list of indicators may be held against both addresses and domains.
+
+`windows_ignores_the_case_of_names` and `ordinary_text_is_compared_letter_for_letter` asserted the no for a Linux package in another case. `a_package_is_found_in_any_case` asserts the yes, and the second now checks that a package's name is not refanged.
+
+Still a plain no: a published list's entry with an architecture, a pattern that fits only a source's name, and a column or a system that is not near the host's own.

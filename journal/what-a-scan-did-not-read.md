@@ -32,7 +32,9 @@ Refusing the config would stop every scan, and reading the place would leak it. 
 - **A deep link.** An earlier fix excluded its target, and a link in a container's image then blinded the host. As a gap it can only cost a verdict. Searching only after a match would be cheaper, but `clean` against a gap would still tell a publisher what the file holds. So the search comes first, and takes 0.6 s of CPU in each scan for 40,000 directories, where a path had taken 0.03 s. Links in containers are no longer sought for a pattern for any depth.
 - **Two mounts of one directory.** A new namespace keeps the order only of mounts on one parent. Where that does not show which came first, the other is a gap.
 - **Relative layers** are looked for from the directories above the overlay and its other layers, where container engines start them. If they are not found, the overlay is a gap.
-- **Layers by another name.** That gap was at first only for hashes, and a full path was believed even if a container had mounted it. So a rule read an excluded directory through a container's overlay of a bind mount, or of relative layers. Now each file of such an overlay must be found in a layer on the host, with the same size and times or the same inode and birth, and is judged by that name. Otherwise it is a gap. So on a host with any `exclude`, a container that another container started is a gap. The host's own overlays with full paths are still believed.
+- **Layers by another name.** That gap was at first only for hashes, and a full path was believed even if a container had mounted it. So a rule read an excluded directory through a container's overlay of a bind mount, or of relative layers. Now each file of such an overlay must be found in a layer on the host, with the same size and times or the same inode and birth, and is judged by that name. Otherwise it is a gap. So on a host with any `exclude`, a container that another container started is a gap.
+- **The host's own overlays** with full paths were believed, so an excluded directory was read through one once its layer's path led elsewhere. They now follow the same rule, but for a layer that a later mount hides, as `systemd-sysext` hides `/usr`. Making that a gap too would take `clean` from every such host that excludes anything. It is judged by its name, and by the names of any mount that lies hidden there. A layer that was unmounted, in an overlay that also has a hidden one, still gets past that.
+- **A jail in an overlay that the host lacks** has no line in any table of mounts, so its layers are unknown. It is a gap on a host with any `exclude`.
 
 ## Roots with one name
 

@@ -285,6 +285,9 @@ fn code_that_comes_in_beside_a_command_is_listed() {
         ("usr/lib/systemd/system-sleep/a", "/var/tmp/x"),
         ("etc/cron.daily/a", "#!/var/tmp/x\n"),
         ("etc/environment", "JAVA_OPTS=\"-Xmx1g\n  -javaagent:/var/tmp/x\"\nA=1"),
+        ("etc/environment", "PLUGINS=\"one\n  /var/tmp/x\"\nA=1"),
+        ("etc/environment", "# A=\"\nexport HOOK='\nsecret \\\n# run\t/var/tmp/x\n'"),
+        ("etc/environment", "A='a'\"\\\"\n/var/tmp/x\n"),
         ("etc/pam.d/cron", "session required pam_env.so envfile=/opt/vars/1.env"),
         (UNIT, "EnvironmentFile=%L/vars"),
         (UNIT, "EnvironmentFile=%Y/vars"),
@@ -320,6 +323,17 @@ fn a_variable_that_brings_in_no_code_is_listed_without_its_value() {
         root.table("autostarts", "command"),
         ["", "LD_PRELOAD=x.so", "EnvironmentFile=/etc/a", "KEY=", "DATABASE="]
     );
+}
+
+#[test]
+fn of_a_variables_later_lines_only_those_that_name_a_file_are_listed() {
+    let (root, key) = (Root::new(), "secret0+".repeat(8));
+    root.write("opt/hook", "");
+    root.write(
+        "etc/environment",
+        format!("A=\"secret\nsecret two\n-c /opt/a\"\nKEY='{key}\n/{key}\n/opt/hook\n/secret=='"),
+    );
+    assert_eq!(root.table("autostarts", "command"), ["A=", "KEY=", "A=-c /opt/a", "KEY=/opt/hook"]);
 }
 
 #[test]

@@ -80,12 +80,36 @@ def hold():
     held = socket(AF_PACKET, SOCK_RAW, htons(3)), create_server(('', 28341))
     print(flush=True); sys.stdin.read()
 threading.Thread(target=hold).start()";
+    let Some((pid, sockets)) = sockets_beside(HIDER) else { return };
+    let held = sockets.iter().filter(|it| it["pid"] == pid).map(|it| &it["protocol"]);
+    assert_eq!(Vec::from_iter(held), ["tcp", "packet"]);
+    assert!(sockets.iter().any(|it| it["protocol"] == "packet" && it["pid"] != pid));
+}
+
+#[test]
+fn a_socket_that_one_thread_of_a_large_process_holds_has_that_process() {
+    const HIDER: &str = "
+import ctypes, os, socket, sys, threading
+files = [os.dup(0) for _ in range(300)]
+def hold():
+    assert ctypes.CDLL(None).unshare(0x400) == 0
+    os.close(files[0]); held = socket.create_server(('', 28351))
+    print(flush=True); sys.stdin.read()
+threading.Thread(target=hold).start()";
+    let Some((pid, sockets)) = sockets_beside(HIDER) else { return };
+    let held = sockets.iter().filter(|it| it["local_port"] == 28351).map(|it| &it["pid"]);
+    assert_eq!(Vec::from_iter(held), [pid]);
+}
+
+/// The script's pid, and `sockets` on a host where nothing else runs.
+fn sockets_beside(script: &str) -> Option<(u32, Vec<serde_json::Value>)> {
     let mut command = Command::new("unshare");
-    command.args(["-rn", "python3", "-c", HIDER]).stdin(Stdio::piped()).stdout(Stdio::piped());
+    command.args(["-rn", "python3", "-c", script]).stdin(Stdio::piped()).stdout(Stdio::piped());
     let mut hider = command.spawn().unwrap();
     if BufReader::new(hider.stdout.take().unwrap()).lines().next().is_none() {
         hider.wait().unwrap();
-        return eprintln!("skipped: it takes user namespaces");
+        eprintln!("skipped: it takes user namespaces");
+        return None;
     }
     let root = tempfile::tempdir().unwrap();
     std::fs::create_dir(root.path().join("proc")).unwrap();
@@ -94,11 +118,11 @@ threading.Thread(target=hold).start()";
         std::os::unix::fs::symlink(std::path::Path::new("/").join(&path), root.path().join(path))
             .unwrap();
     }
+    // Without a first process, the others would be taken to be hidden.
+    std::fs::create_dir(root.path().join("proc/1")).unwrap();
+    std::fs::write(root.path().join("proc/1/status"), "").unwrap();
     let facts = collect(&Config { root: root.path().into(), ..Config::default() });
     drop(hider.stdin.take());
     hider.wait().unwrap();
-    let sockets = facts["sockets"].as_array().unwrap();
-    let held = sockets.iter().filter(|it| it["pid"] == hider.id()).map(|it| &it["protocol"]);
-    assert_eq!(Vec::from_iter(held), ["tcp", "packet"]);
-    assert!(sockets.iter().any(|it| it["protocol"] == "packet" && it["pid"] != hider.id()));
+    Some((hider.id(), facts["sockets"].as_array().unwrap().clone()))
 }

@@ -49,6 +49,9 @@ pub fn of(error: EvalError, plan: &Node, host: &Host) -> Cause {
         EvalError::BuiltPackage(names) => {
             (EvalError::BuiltPackage("NAME".into()).to_string(), Some(format!("that is `{names}`")))
         }
+        EvalError::Architecture(names) => {
+            (EvalError::Architecture("NAME".into()).to_string(), Some(format!("that is `{names}`")))
+        }
         EvalError::OverBudget => {
             let what = format!(
                 "the question needs more than the limit of {MAX_STEPS} steps on this host; look \

@@ -63,6 +63,8 @@ pub enum EvalError {
          for it, or `string(\"NAME\") in source_packages` for a source alone"
     )]
     BuiltPackage(String),
+    #[error("`{0}` has an architecture, and packages are listed by their names alone")]
+    Architecture(String),
     /// The result depends on what a list may lack.
     #[error("this host cannot tell: {0}")]
     Incomplete(String),

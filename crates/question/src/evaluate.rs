@@ -193,13 +193,13 @@ impl<'a, S: Scope<'a>> Evaluation<'a, S> {
                 self.scope.check_variable(*variable).map(|()| self.variables[*variable])
             }
             Node::Field(map, name) => {
-                let map = self.value(map)?;
-                let member = self.field(map, name)?.ok_or(Failure::MissingKey(name))?;
-                self.chosen(map, Value::Text(name), member)
+                let (map, key) = (self.value(map)?, Value::Text(name));
+                let member = operators::look_up(fields_of(map)?, key, meter)?;
+                self.chosen(map, key, member.ok_or(Failure::MissingKey(name))?)
             }
             Node::Has(map, name) => {
-                let map = self.value(map)?;
-                Ok(Value::Bool(self.field(map, name)?.is_some()))
+                let map = fields_of(self.value(map)?)?;
+                operators::has_key(map, Value::Text(name), meter).map(Value::Bool)
             }
             Node::Not(operand) => Ok(Value::Bool(!self.truth(operand, "!")?)),
             Node::And(operands) => self.join(false, operands, "&&"),
@@ -280,13 +280,6 @@ impl<'a, S: Scope<'a>> Evaluation<'a, S> {
             }
         }
         Ok(Value::Map(map))
-    }
-
-    fn field(&self, map: Value<'a>, name: &'a [u8]) -> Outcome<'a, Option<Value<'a>>> {
-        match map {
-            Value::Map(map) => operators::look_up(map, Value::Text(name), self.meter),
-            other => Err(Failure::WrongType(".field", other.kind(), None)),
-        }
     }
 
     /// `member`, unless it is a package's version and the scope has chosen another.
@@ -375,6 +368,13 @@ impl<'a, S: Scope<'a>> Evaluation<'a, S> {
             choices.truncate(between);
         }
         settle(decisive, None, [first, second].into_iter())
+    }
+}
+
+fn fields_of(value: Value<'_>) -> Outcome<'_, Map<'_>> {
+    match value {
+        Value::Map(map) => Ok(map),
+        other => Err(Failure::WrongType(".field", other.kind(), None)),
     }
 }
 

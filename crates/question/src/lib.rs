@@ -39,6 +39,7 @@ pub mod list;
 mod lower;
 mod marks;
 mod meter;
+mod near_names;
 mod needs;
 mod operators;
 mod packed;
@@ -136,8 +137,13 @@ impl Question {
                     source_names::other_reading(host, in_sources, names, lists, &meter)?
                 && self.verdict(&other, lists, &meter) != verdict
             {
-                let error =
-                    if in_sources { EvalError::BuiltPackage } else { EvalError::SourcePackage };
+                let error = match in_sources {
+                    _ if names.iter().any(|it| source_names::without_architecture(it) != it) => {
+                        EvalError::Architecture
+                    }
+                    true => EvalError::BuiltPackage,
+                    false => EvalError::SourcePackage,
+                };
                 verdict = Err(error(names.join("`, `")));
             }
         }

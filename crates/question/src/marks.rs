@@ -50,10 +50,12 @@ pub enum Mark {
     /// The name of a process on Windows, which some tools show without `.exe`.
     Program,
     AnyCase,
+    /// `os.id`, which people know by other names too.
+    System,
 }
 
 impl Mark {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Version(Rules::of(Scheme::Dpkg)),
         Self::Version(Rules::of(Scheme::Rpm)),
         Self::Version(Rules::of(Scheme::Apk)),
@@ -63,6 +65,7 @@ impl Mark {
         Self::CutName,
         Self::Program,
         Self::AnyCase,
+        Self::System,
     ];
 }
 
@@ -97,7 +100,7 @@ pub fn mark(packed: &mut [u8]) {
     let is_windows = text(os, "id") == Some("windows");
     let release = Rules { scheme: Scheme::Plain, product: Product::System };
     edits.mark(member(os, "version"), Mark::Version(release));
-    edits.mark(member(os, "id"), Mark::AnyCase);
+    edits.mark(member(os, "id"), Mark::System);
     edits.mark(member(facts, "hostname"), Mark::AnyCase);
     let [upstream, revision] =
         ["kernel_upstream", "kernel_revision"].map(|it| text(facts, it).unwrap_or_default());
@@ -105,7 +108,7 @@ pub fn mark(packed: &mut [u8]) {
     edits.mark(member(facts, "kernel"), Mark::Version(Rules { scheme: Scheme::Kernel, product }));
     edits.mark(member(facts, "kernel_upstream"), Mark::Version(Rules::of(Scheme::Plain)));
     mark_by_names(facts, Named::Otherwise, &mut edits);
-    mark_packages(facts, is_windows, &mut edits);
+    mark_packages(facts, &mut edits);
     mark_processes(member(facts, "processes"), is_windows, &mut edits);
     mark_processes(member(facts, "sockets"), is_windows, &mut edits);
     mark_processes(member(facts, "local_sockets"), is_windows, &mut edits);
@@ -117,6 +120,7 @@ pub fn mark(packed: &mut [u8]) {
     // A query that has these two columns lists processes, and osquery itself restores no names.
     let is_process = |row: &Value<'_>| member(*row, "pid").and(member(*row, "name")).is_some();
     for rows in items(member(facts, "osquery")) {
+        items(Some(rows)).for_each(|row| edits.take_keys_for_columns(row));
         for row in items(Some(rows)).take_while(is_process) {
             let is_cut = text(row, "name").is_some_and(|it| it.len() == KEPT_NAME_BYTES)
                 && !matches!(member(row, "name_is_cut"), Some(Value::Bool(false)));
@@ -129,7 +133,7 @@ pub fn mark(packed: &mut [u8]) {
 /// Marks the packages that have been added to facts that are marked already.
 pub fn mark_packages_again(packed: &mut [u8]) {
     let mut edits = Edits::of(packed);
-    mark_packages(Value::Map(Map::Packed(PackedMap::new(packed))), false, &mut edits);
+    mark_packages(Value::Map(Map::Packed(PackedMap::new(packed))), &mut edits);
     edits.apply(packed);
 }
 
@@ -186,7 +190,7 @@ fn mark_processes(list: Option<Value<'_>>, is_windows: bool, edits: &mut Edits) 
     }
 }
 
-fn mark_packages(facts: Value<'_>, is_windows: bool, edits: &mut Edits) {
+fn mark_packages(facts: Value<'_>, edits: &mut Edits) {
     let by = |manager: Option<&str>, name: Option<&str>| {
         let scheme = Scheme::of_manager(manager.unwrap_or_default());
         Mark::Version(Rules { scheme, product: Product::of_package(name.unwrap_or_default()) })
@@ -209,9 +213,7 @@ fn mark_packages(facts: Value<'_>, is_windows: bool, edits: &mut Edits) {
             edits.mark(version, by(text(package, "manager"), text(package, "name")));
         }
     }
-    if is_windows {
-        maps.into_iter().flatten().for_each(|map| edits.ignore_case_of_keys(map));
-    }
+    maps.into_iter().flatten().for_each(|map| edits.ignore_case_of_keys(map));
 }
 
 fn mark_process(process: Value<'_>, is_windows: bool, is_cut: bool, edits: &mut Edits) {

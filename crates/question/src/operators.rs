@@ -14,7 +14,7 @@ use crate::value::Value::{
     Bool, Bytes, Double, Duration, Int, Marked, Text, Timestamp, Uint, Version,
 };
 use crate::value::{List, Map, Value};
-use crate::{library, texts, version};
+use crate::{library, near_names, texts, version};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Operator {
@@ -80,7 +80,7 @@ impl Operator {
             Self::GreaterOrEqual => ordered(Ordering::is_ge),
             Self::In => match right {
                 Value::List(list) => Ok(Bool(position(list, left, meter)?.is_some())),
-                Value::Map(map) => Ok(Bool(look_up(map, left, meter)?.is_some())),
+                Value::Map(map) => has_key(map, left, meter).map(Bool),
                 Value::Spelled(_) if addresses(right).is_some() && left.text().is_some() => {
                     Ok(Bool(equal(left, right, meter)?))
                 }
@@ -187,13 +187,39 @@ pub fn look_up<'a>(map: Map<'a>, key: Value<'a>, meter: &Meter) -> Outcome<'a, O
             let probes = (map.len() + 1).ilog2() as usize;
             meter.spend(probes)?;
             meter.spend_bulk(probes * key.len())?;
-            match map.get(key) {
-                None if map.ignores_case() => search(Map::Packed(map), Text(key), meter),
+            match map.get_exactly(key) {
+                None if map.ignores_case() => look_up_in_any_case(map, key, meter),
                 found => Ok(found),
             }
         }
         (Map::Packed(map), _) => look_up_in_any_spelling(map, key, meter),
         (Map::Built(_), _) => search(map, key, meter),
+    }
+}
+
+#[inline(never)]
+fn look_up_in_any_case<'a>(
+    map: PackedMap<'a>,
+    key: &'a [u8],
+    meter: &Meter,
+) -> Outcome<'a, Option<Value<'a>>> {
+    const PROBES_PER_STEP: usize = 8;
+    if !key.is_ascii() {
+        return search(Map::Packed(map), Marked(key, Mark::AnyCase), meter);
+    }
+    let mut probes = 0;
+    let found = map.get_in_any_case(key, &mut probes);
+    meter.spend(probes / PROBES_PER_STEP).map(|()| found)
+}
+
+/// Whether there is such a key.
+#[inline(always)]
+pub fn has_key<'a>(map: Map<'a>, key: Value<'a>, meter: &Meter) -> Outcome<'a, bool> {
+    match (look_up(map, key, meter)?, map, key.text()) {
+        (None, Map::Packed(row), Some(column)) if row.has_columns() => {
+            near_names::check_column(row, column, meter).map(|()| false)
+        }
+        (found, ..) => Ok(found.is_some()),
     }
 }
 
@@ -208,6 +234,8 @@ fn look_up_in_any_spelling<'a>(
         (None, Marked(name, Mark::LongName)) => {
             look_up(Map::Packed(map), Text(texts::cut(name)), meter)
         }
+        (None, Marked(_, Mark::AnyCase)) if map.ignores_case() => Ok(None),
+        (None, Marked(_, Mark::AnyCase)) => look_up_in_any_case(map, text, meter),
         (None, _) => search(Map::Packed(map), key, meter),
         (found, _) => Ok(found),
     }

@@ -13,6 +13,7 @@
 pub mod extend;
 
 use serde_json::Value as Json;
+use smallvec::SmallVec;
 
 use crate::marks::Mark;
 use crate::value::{List, Map, Value};
@@ -33,6 +34,8 @@ const MARKED: u8 = 9;
 const OF_A_PRODUCT: u8 = 0x80;
 /// The top bit of a map's count, if the case of its keys does not matter.
 const ANY_CASE: u8 = 0x80;
+/// The next, if it is one of osquery's rows.
+const COLUMNS: u8 = 0x40;
 
 const WORD: usize = 4;
 
@@ -47,11 +50,15 @@ impl<'a> PackedMap<'a> {
     }
 
     pub fn len(self) -> usize {
-        read_word(self.0, 0) & !(usize::from(ANY_CASE) << 24)
+        read_word(self.0, 0) & !(usize::from(ANY_CASE | COLUMNS) << 24)
     }
 
     pub fn ignores_case(self) -> bool {
         self.0[WORD - 1] & ANY_CASE != 0
+    }
+
+    pub fn has_columns(self) -> bool {
+        self.0[WORD - 1] & COLUMNS != 0
     }
 
     pub fn address(self) -> usize {
@@ -70,6 +77,11 @@ impl<'a> PackedMap<'a> {
     }
 
     pub fn get(self, wanted: &[u8]) -> Option<Value<'a>> {
+        let in_any_case = || self.ignores_case().then(|| self.get_in_any_case(wanted, &mut 0))?;
+        self.get_exactly(wanted).or_else(in_any_case)
+    }
+
+    pub fn get_exactly(self, wanted: &[u8]) -> Option<Value<'a>> {
         let rows = self.0[WORD..].as_chunks::<{ 2 * WORD }>().0;
         let (rows, wanted_prefix) = (&rows[..self.len()], prefix(wanted));
         let (mut low, mut high) = (0, rows.len());
@@ -84,6 +96,44 @@ impl<'a> PackedMap<'a> {
                 }
             }
             if order.is_lt() { low = middle + 1 } else { high = middle }
+        }
+        None
+    }
+
+    /// The value of a key that differs at most in the case of ASCII letters. It adds to `probes`.
+    pub fn get_in_any_case(self, wanted: &[u8], probes: &mut usize) -> Option<Value<'a>> {
+        // The keys of each range start alike, and for so many letters as `wanted` does.
+        let mut ranges = SmallVec::<[_; 8]>::from_iter([(0..self.len(), 0)]);
+        while let Some((range, letters)) = ranges.pop() {
+            *probes += 1;
+            if range.is_empty() {
+                continue;
+            }
+            let Some(letter) = wanted.get(letters).filter(|_| range.len() > 1) else {
+                let (key, rest) = self.key(range.start);
+                if key.eq_ignore_ascii_case(wanted) {
+                    return Some(read_value(rest));
+                }
+                continue;
+            };
+            let mut first_above = |bound: i16| {
+                let (mut low, mut high) = (range.start, range.end);
+                while low < high {
+                    let middle = low.midpoint(high);
+                    let there = self.key(middle).0.get(letters).map_or(-1, |it| i16::from(*it));
+                    if there <= bound {
+                        low = middle + 1
+                    } else {
+                        high = middle
+                    }
+                    *probes += 1;
+                }
+                low
+            };
+            let cases = [letter.to_ascii_uppercase(), letter.to_ascii_lowercase()].map(i16::from);
+            for case in &cases[usize::from(cases[0] == cases[1])..] {
+                ranges.push((first_above(case - 1)..first_above(*case), letters + 1));
+            }
         }
         None
     }
@@ -138,11 +188,18 @@ impl Edits {
         self.bytes.extend([(at, tag | OF_A_PRODUCT), (at + 3, low), (at + 4, high)]);
     }
 
-    /// Does nothing unless `value` is a map.
     pub fn ignore_case_of_keys(&mut self, value: Option<Value<'_>>) {
+        self.flag(value, ANY_CASE);
+    }
+
+    pub fn take_keys_for_columns(&mut self, value: Value<'_>) {
+        self.flag(Some(value), COLUMNS);
+    }
+
+    /// Does nothing unless `value` is a map.
+    fn flag(&mut self, value: Option<Value<'_>>, flag: u8) {
         if let Some(Value::Map(Map::Packed(PackedMap(map)))) = value {
-            self.bytes
-                .push((map.as_ptr().addr() - self.start + WORD - 1, map[WORD - 1] | ANY_CASE));
+            self.bytes.push((map.as_ptr().addr() - self.start + WORD - 1, map[WORD - 1] | flag));
         }
     }
 

@@ -1,7 +1,8 @@
 //! Advisories name a package by its source, and `packages` by what was built from that.
 //!
 //! A name alone does not say which is meant: `samba` is a server, and also the source of a library
-//! that many desktops have. So a no stands only if it holds under both readings.
+//! that many desktops have. So a no stands only if it holds under both readings. Likewise, a
+//! package manager's own output has an architecture after each name, which the facts lack.
 
 use std::collections::BTreeSet;
 
@@ -14,6 +15,21 @@ use crate::packed::{self, PackedMap};
 use crate::plan::Node;
 use crate::value::{Literal, Map, Value};
 use crate::{Host, marks};
+
+/// As dpkg writes them after a colon, and rpm after a dot.
+const ARCHITECTURES: &str = "all any native amd64 arm64 armel armhf i386 loong64 mips64el mipsel \
+    ppc64el riscv64 s390x noarch src x86_64 x86_64_v2 i586 i686 aarch64 armv7hl ppc64 ppc64le";
+
+/// The name in `libc6:amd64`, `glibc.x86_64` or `glibc-2.34-100.el9.x86_64`. Any other stays whole.
+pub fn without_architecture(name: &str) -> &str {
+    let is_known = |it: &(&str, &str)| ARCHITECTURES.split(' ').any(|known| known == it.1);
+    let Some((bare, _)) = name.rsplit_once([':', '.']).filter(is_known) else { return name };
+    let is_number = |it: &str| it.starts_with(|it: char| it.is_ascii_digit());
+    match Vec::from_iter(bare.rsplitn(3, '-'))[..] {
+        [release, version, name] if is_number(release) && is_number(version) => name,
+        _ => bare,
+    }
+}
 
 /// The texts and members that a question spells, but for those that it makes plain with `string`.
 pub fn spelled_in(plan: &Node) -> Vec<Vec<u8>> {
@@ -47,13 +63,21 @@ pub fn other_reading(
     let facts = host.facts();
     let [asked, other] =
         [in_sources, !in_sources].map(|it| VERSIONS[usize::from(it)].map(|it| map(facts, it)));
-    let (Some(own), Some(all)) = (asked[0], other[0]) else { return Ok(None) };
-    // A source's versions cover all that was built from it.
-    let differs = |name: &&[u8]| {
-        all.get(name).is_some()
-            && !(in_sources && own.get(name).is_some())
-            && versions(asked, name) != versions(other, name)
+    let Some(all) = asked[0].map(|_| other[0].unwrap_or(PackedMap::EMPTY)) else { return Ok(None) };
+    let meant = |name: &[u8]| {
+        let bare = without_architecture(str::from_utf8(name).unwrap_or_default()).as_bytes();
+        let own = versions(asked, name);
+        match own.is_empty() {
+            // A source's versions cover all that was built from it.
+            false if in_sources => None,
+            true if bare != name => [asked, other]
+                .into_iter()
+                .flat_map(|maps| [name, bare].map(|it| versions(maps, it)))
+                .find(|it| !it.is_empty()),
+            _ => Some(versions(other, name)).filter(|it| !it.is_empty() && *it != own),
+        }
     };
+    let differs = |name: &&[u8]| meant(name).is_some();
     let mut names = BTreeSet::from_iter(spelled.iter().map(Vec::as_slice).filter(differs));
     for name in (0..all.len()).take_while(|_| !lists.is_empty()).map(|at| all.entry(at).0) {
         if differs(&name) && is_listed(name, lists, meter)? {
@@ -66,7 +90,7 @@ pub fn other_reading(
     }
     let mut maps = asked.map(|it| Extended::new(it.unwrap_or(PackedMap::EMPTY), names.len()));
     for &name in &names {
-        let all = versions(other, name.as_bytes());
+        let all = meant(name.as_bytes()).unwrap_or_default();
         let mut all = all.iter().map(|it| Cell::Text(str::from_utf8(it).unwrap_or_default()));
         all.next().unwrap_or(Cell::Text("")).write(maps[0].insert(name));
         if all.len() == 0 {

@@ -10,7 +10,7 @@ use crate::meter::Meter;
 use crate::spelled::{Edge, Part, Spelled};
 use crate::spelling::{self, Meaning};
 use crate::value::Value::{self, Marked};
-use crate::version;
+use crate::{near_names, version};
 
 /// The rate for work that examines each byte separately.
 pub const SCANNED_BYTES_PER_STEP: usize = 4;
@@ -59,7 +59,7 @@ pub fn has<'a>(
 ) -> Outcome<'a, Option<bool>> {
     let (Some(text), Some(wanted)) = (whole.text(), part.text()) else { return Ok(None) };
     let is_found = match (whole, part) {
-        (Marked(_, Mark::Program | Mark::AnyCase), _) => {
+        (Marked(_, Mark::Program | Mark::AnyCase | Mark::System), _) => {
             find_in_any_case(text, wanted, place, meter)?
         }
         // One search does for both spellings, so that a pass over long commands costs no more.
@@ -158,6 +158,8 @@ fn has_in_other_form(
             Ok(cut(part) == text.strip_suffix(HALF_A_LETTER).unwrap_or(text))
         }
         (Mark::AnyCase, Place::Whole) => find_in_any_case(text, part, place, meter),
+        (Mark::System, Place::Whole) => Ok(find_in_any_case(text, part, place, meter)?
+            || near_names::check_system(text, part, meter).map(|()| false)?),
         (Mark::Program, Place::Whole) => {
             let (stem, ending) = text.split_at(text.len().saturating_sub(".exe".len()));
             Ok(find_in_any_case(text, part, place, meter)?

@@ -421,3 +421,138 @@ fn a_bare_version_fails_where_its_order_depends_on_its_product() {
         ],
     );
 }
+
+#[test]
+fn a_package_is_found_in_any_case() {
+    let names = [
+        "NetworkManager",
+        "Net",
+        "nEt-x",
+        "net-tools",
+        "networkd",
+        "openssl",
+        "R",
+        "r-base",
+        "Über",
+    ];
+    let packages = Value::from_iter(names.map(|it| (it, "3.0.11-1")));
+    for name in names {
+        let [upper, lower] = [name.to_uppercase(), name.to_lowercase()];
+        let found = format!("'{upper}' in packages && packages['{lower}'] < '3.0.13'");
+        let others = format!("'{upper}s' in packages || 'x{lower}' in packages");
+        check(json!({"packages": packages}), &[(&found, YES), (&others, NO)]);
+    }
+    check(
+        json!({"packages": packages, "source_packages": {"glibc": "2.36-9"}}),
+        &[
+            ("['nginx', 'OpenSSL'].exists(n, n in packages) && has(packages.OpenSSL)", YES),
+            ("packages.exists(p, p in ['nginx', 'OpenSSL']) && 'GLibC' in source_packages", YES),
+            ("!('OpenSSL' in packages) || 'NE' in packages || '' in packages", NO),
+            ("packages.exists(p, string(p) == 'OpenSSL')", NO),
+            ("'GLibC' in packages", FAILS),
+        ],
+    );
+}
+
+#[test]
+fn each_of_thousands_of_packages_can_be_looked_for_in_another_map() {
+    let all = |start: &str| Value::from_iter((0..3000).map(|n| (format!("lib{n}{start}"), "1")));
+    check(
+        json!({"packages": all("a"), "source_packages": all("b"), "banned": all("c")}),
+        &[
+            ("packages.exists(p, p in source_packages)", NO),
+            ("packages.exists(p, p in banned)", NO),
+        ],
+    );
+}
+
+#[test]
+fn a_package_is_not_denied_by_a_name_that_has_an_architecture() {
+    check(
+        json!({"packages": {"libc6": "2.36-9", "python3": "3.11.2-1", "xz-libs": "5.6.0-2.fc40"}}),
+        &[
+            ("'libc6:amd64' in packages && packages['libc6:amd64'] < '2.36-10'", FAILS),
+            ("['xz-libs.x86_64'].exists(n, n in packages)", FAILS),
+            ("packages.exists(p, p == 'xz-libs-5.6.0-2.fc40.x86_64')", FAILS),
+            ("'libc6:amd64' in packages && packages['libc6:amd64'] < '2.36-9'", NO),
+            ("'nginx:amd64' in packages || 'python3.11' in packages", NO),
+        ],
+    );
+}
+
+#[test]
+fn a_system_is_not_denied_by_another_of_its_names() {
+    let system = |id, version| json!({"os": {"id": id, "version": version}});
+    check(
+        system("rhel", "9.4"),
+        &[
+            ("os.id == 'redhat'", FAILS),
+            ("os.id in ['debian', 'Red Hat']", FAILS),
+            ("['rhel9'].exists(it, it == os.id)", FAILS),
+            ("os.id == 'linux'", FAILS),
+            ("os.id in ['redhat', 'rhel'] && os.id.startsWith('RH')", YES),
+            ("os.id in ['rocky', 'rhcos', 'ol', 'amazon', 'acme-till', '']", NO),
+        ],
+    );
+    check(
+        system("ubuntu", "22.04"),
+        &[
+            ("os.id == 'ubunut'", FAILS),
+            ("os.version == 'jammy'", FAILS),
+            ("os.version in ['20.04', 'Jammy Jellyfish']", FAILS),
+            ("os.version in ['jammy', '22.04']", YES),
+            ("os.id in ['redhat', 'ubuntu-core'] || os.version in ['', 'v20.04']", NO),
+        ],
+    );
+    check(system("sles", "15.5"), &[("os.id == 'suse'", FAILS), ("os.id == 'sled'", NO)]);
+    check(
+        system("void", "rolling"),
+        &[("os.version == 'rolling'", YES), ("os.version == 'jammy'", NO)],
+    );
+}
+
+#[test]
+fn a_misspelt_column_of_an_osquery_row_is_not_denied() {
+    check(
+        json!({"osquery": {"q": [{"name": "nc", "cmdline": "nc -e"}]}, "till": {"lane1": 1}}),
+        &[
+            ("osquery.q.exists(r, has(r.nmae))", FAILS),
+            ("osquery.q.exists(r, 'cmd_line' in r && r.cmd_line != '')", FAILS),
+            ("['Name', 'cmdlin', 'nome'].exists(c, c in osquery.q[0])", FAILS),
+            ("osquery.q.exists(r, has(r.name))", YES),
+            ("osquery.q.exists(r, has(r.path) || has(r.name_is_cut)) || has(till.lane2)", NO),
+        ],
+    );
+}
+
+#[test]
+fn a_slip_is_refused_through_the_lists_and_maps_that_a_question_builds() {
+    for question in [
+        "[os].exists(o, has(o.versoin))",
+        "(processes + seen.processes).exists(p, has(p.nmae))",
+        "[connections, sockets].exists(l, l.exists(c, has(c.remote_adress)))",
+        "has((true ? os : [os][0]).versoin)",
+        "has({'a': os, 'b': till}.a.versoin)",
+        "['cron', 'crontab'].exists(k, autostarts.exists(a, a.kind == k))",
+        "['versoin'].exists(k, k in os)",
+        "'amd64' in [arch, package_manager]",
+        "arch in ['x86_64'] + ['amd64']",
+        "arch in {'amd64': 1}",
+    ] {
+        assert!(
+            Question::compile(question).is_ok() && refuse_slips(question).is_err(),
+            "{question}"
+        );
+    }
+    let fan_out = ".map(x, [x, x, x, x, x, x, x, x])[0]".repeat(15);
+    for question in [
+        "(processes + seen.processes).exists(p, has(p.times))",
+        "[os, till].exists(o, has(o.model)) && 'amd64' in [arch, hostname]",
+        "['192.0.2.1', 'bad.example'].exists(it, connections.exists(c, c.remote_address == it) \
+            || seen.domains.exists(d, d.name == it))",
+        "['amd64'].exists(it, arch == it || kernel.endsWith('-' + it))",
+        &format!("[os]{fan_out}.exists(o, has(o.id))"),
+    ] {
+        assert_eq!(refuse_slips(question), Ok(()), "{question}");
+    }
+}

@@ -43,10 +43,12 @@ impl Reader for Connections {
         let established = tcp.filter(|it| it.state == State::Established);
         let ends = BTreeSet::from_iter(established.map(|it| (it.local, it.remote)));
         ensure!(ends.len() <= MAX_CONNECTIONS, "there are over {MAX_CONNECTIONS} connections");
-        let owners = self.owners.find(&lists.iter().flatten().map(|it| it.handle).collect())?;
+        let hidden = self.sockets.gap();
+        let handles = |lists: &[Vec<Socket>]| lists.iter().flatten().map(|it| it.handle).collect();
+        let list_again = || Ok(handles(&self.sockets.list(Kind::ALL)?));
+        let owners = self.owners.find(&handles(&lists), list_again)?;
         let (sockets, is_cut) = bounded(listed(&lists, &owners).chain(unlisted(&owners, false)));
         let (local, local_is_cut) = bounded(unlisted(&owners, true));
-        let hidden = self.sockets.gap();
         let found = [
             (ends.into_iter().map(describe).collect(), hidden),
             (sockets, hidden.or(is_cut).or(owners.gap)),

@@ -40,9 +40,10 @@ const LOCAL_WITHOUT_DEVICE: [&str; 8] =
 /// Those that the kernel makes up. Any other that is not local may be a share.
 const MADE_UP: &str = "proc sysfs cgroup cgroup2 devpts mqueue bpf debugfs tracefs securityfs nsfs";
 const TMPFS: u32 = 0x0102_1994;
+const OVERLAY: u32 = 0x794c_7630;
 /// overlayfs, ZFS, bcachefs, ramfs, FAT, exFAT and NTFS. Any other may be shared with other hosts.
 const OTHER_LOCAL_FILE_SYSTEMS: [u32; 7] =
-    [0x794c_7630, 0x2fc1_2fc1, 0xca45_1a4e, 0x8584_58f6, 0x4d44, 0x2011_bab0, 0x7366_746e];
+    [OVERLAY, 0x2fc1_2fc1, 0xca45_1a4e, 0x8584_58f6, 0x4d44, 0x2011_bab0, 0x7366_746e];
 /// By now the kernel has written a change to the disk by itself.
 const WRITTEN_BACK_S: i64 = 3600;
 /// More than one name takes in a listing.
@@ -143,6 +144,10 @@ pub fn resolve_until(
 
 pub fn is_kernel_state(directory: &Path) -> bool {
     statfs(directory).is_ok_and(|it| KERNEL_FILE_SYSTEMS.contains(&(it.f_type as u32)))
+}
+
+pub fn is_on_an_overlay(directory: &Path) -> bool {
+    statfs(directory).is_ok_and(|it| it.f_type as u32 == OVERLAY)
 }
 
 /// Does not wait if the file has become a pipe.
@@ -309,8 +314,22 @@ pub fn mounts() -> io::Result<Vec<Mount>> {
     mounts_of("/proc/self".as_ref())
 }
 
+/// Even those that lie under a later one.
+pub fn every_mount() -> io::Result<Vec<Mount>> {
+    Ok(mount_table("/proc/self".as_ref())?.into_iter().map(|it| it.2).collect())
+}
+
 /// As the process with this directory sees them, so without those that lie under a later one.
 pub fn mounts_of(process: &Path) -> io::Result<Vec<Mount>> {
+    let all = mount_table(process)?;
+    let root = place_at(&process.join("root")).map(|it| it[0]).filter(|it| *it != 0);
+    Ok(uncovered(all, root.map(|it| it.to_string().into())))
+}
+
+/// Each mount with its ID and its parent's.
+type MountTable = Vec<(Vec<u8>, Vec<u8>, Mount)>;
+
+fn mount_table(process: &Path) -> io::Result<MountTable> {
     // The kernel lists those that need a block device with an empty first column.
     let kinds = fs::read_to_string("/proc/filesystems")?;
     let local = kinds.lines().filter_map(|it| it.strip_prefix('\t')).chain(LOCAL_WITHOUT_DEVICE);
@@ -331,15 +350,13 @@ pub fn mounts_of(process: &Path) -> io::Result<Vec<Mount>> {
         Some((id, parent, Mount { path, kind, source: Some((device, top)) }))
     };
     let table = fs::read(process.join("mountinfo"))?;
-    let root = place_at(&process.join("root")).map(|it| it[0]).filter(|it| *it != 0);
-    let all = table.split(|it| *it == b'\n').filter_map(mount).collect();
-    Ok(uncovered(all, root.map(|it| it.to_string().into())))
+    Ok(table.split(|it| *it == b'\n').filter_map(mount).collect())
 }
 
-/// Each comes with its ID and its parent's. A mount is covered, with all on it, if another on the same
+/// A mount is covered, with all on it, if another on the same
 /// parent lies above it. A process's root stays in the mount `root`, so one over that covers nothing,
 /// and is itself out of sight.
-fn uncovered(all: Vec<(Vec<u8>, Vec<u8>, Mount)>, root: Option<Vec<u8>>) -> Vec<Mount> {
+fn uncovered(all: MountTable, root: Option<Vec<u8>>) -> Vec<Mount> {
     let places = HashSet::<_>::from_iter(all.iter().map(|it| (&it.1, it.2.path.as_path())));
     let by_id = HashMap::<_, _>::from_iter(all.iter().map(|it| (&it.0, it)));
     let is_covered = |mount| {

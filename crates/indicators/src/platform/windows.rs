@@ -113,6 +113,14 @@ pub fn is_admins(_file: &Metadata) -> bool {
     false
 }
 
+pub fn every_mount() -> io::Result<Vec<Mount>> {
+    mounts()
+}
+
+pub fn is_on_an_overlay(_directory: &Path) -> bool {
+    false
+}
+
 pub fn is_kernel_state(_directory: &Path) -> bool {
     false
 }

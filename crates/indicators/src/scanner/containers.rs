@@ -170,8 +170,11 @@ fn jail(root: &Path, outer_name: &Path, host: &Scope) -> Result<Mount, Skip> {
     let place =
         places.find(|it| id(it).is_ok_and(|it| own_id.as_ref().is_ok_and(|own| *own == it)));
     let source = place.and_then(|it| host.mounts.source_of(&it));
+    // Nor does the kernel list the layers of such a mount, which may be any of the host's directories.
+    let may_be_the_hosts = !others.is_empty() || platform::is_on_an_overlay(root);
     let may_be_excluded = source.is_none()
-        && !(others.is_empty() || host.exclusions.is_empty() || kind == Kind::MadeUp);
+        && may_be_the_hosts
+        && !(host.exclusions.is_empty() || kind == Kind::MadeUp);
     if may_be_excluded && !platform::list(root, None)?.is_empty() {
         return Err(Skip::MayBeExcluded);
     }

@@ -95,9 +95,11 @@ impl Scope {
         scope.exclusions =
             Exclusions::new(&scope.root, &scope.mounts, written, &scope.accounts, seeks_links)?;
         let host = scope.host();
+        let is_needed = !(written.is_empty() || scope.is_contained());
+        let covered = if is_needed { scope.mounts.covered()? } else { Vec::new() };
         let layers = |it: &Mount| {
             let device = it.device().filter(|it| !host.layers.contains_key(it))?;
-            Some((device, Layers::of(it, &host.mounts, scope.is_contained())?))
+            Some((device, Layers::of(it, &host.mounts, &covered, scope.is_contained())?))
         };
         scope.layers =
             scope.mounts.all().filter(|_| !written.is_empty()).filter_map(layers).collect();

@@ -1,7 +1,8 @@
 //! Whether an overlay's file lies in a directory that the host excludes.
 //!
 //! The kernel keeps only the names by which the layers were mounted. A relative one, or one from a
-//! container, may mean another directory to the host. So each file must be found under such a name.
+//! container, may mean another directory to the host, and so may any once a mount has come or gone.
+//! So each file must be found under such a name.
 
 use std::fs::Metadata;
 use std::path::{Path, PathBuf};
@@ -15,19 +16,35 @@ use crate::platform;
 const MAX_LOOKS: usize = 3;
 
 pub struct Layers {
-    /// What their names mean to the host. Empty if it lacks any.
+    /// What their names mean to the host, or meant before a later mount.
     paths: Vec<PathBuf>,
-    /// The overlay is the host's root, or the host has mounted it by full paths.
-    are_the_hosts: bool,
+    /// Those of the host's own overlay that a later mount hides, so that only their names can be judged.
+    hidden: Vec<PathBuf>,
+    is_the_hosts_root: bool,
 }
 
 impl Layers {
-    /// `None` unless it is an overlay.
-    pub fn of(mount: &Mount, host: &Mounts, is_contained: bool) -> Option<Self> {
+    /// `None` unless it is an overlay. `covered` are the host's mounts that lie under later ones.
+    pub fn of(mount: &Mount, host: &Mounts, covered: &[Mount], is_contained: bool) -> Option<Self> {
         let Kind::Overlay(names) = &mount.kind else { return None };
-        let are_the_hosts = host.at(host.root()).and_then(Mount::device) == mount.device()
-            || (!is_contained && names.iter().all(|it| it.is_absolute()));
-        Some(Self { paths: host.layers_of(mount).unwrap_or_default(), are_the_hosts })
+        let is_the_hosts_root = host.at(host.root()).and_then(Mount::device) == mount.device();
+        let (mut paths, mut hidden) = (host.layers_of(mount).unwrap_or_default(), Vec::new());
+        if !is_contained && names.iter().all(|it| it.is_absolute()) {
+            let is_later =
+                |it: &Mount| it.device() == mount.device() || host.is_older(&mount.path, &it.path);
+            let located = names.iter().map(|it| host.resolve_locally(it).unwrap_or(it.clone()));
+            (hidden, paths) = located.partition(|it| host.holding(it).is_some_and(is_later));
+            for (layer, under) in
+                hidden.iter().flat_map(|it| covered.iter().map(move |on| (it, on)))
+            {
+                if let (Ok(rest), Some((device, top))) =
+                    (layer.strip_prefix(&under.path), &under.source)
+                {
+                    paths.extend(host.names_of(&(*device, top.join(rest))));
+                }
+            }
+        }
+        Some(Self { paths, hidden, is_the_hosts_root })
     }
 
     /// Judges what is at `within` in the overlay, and at `located` to this process.
@@ -45,7 +62,9 @@ impl Layers {
                 .is_ok_and(|it| it.is_file() && is_at(place, &it))
                 .then_some(skip)
         });
-        if excluded.is_some() || self.are_the_hosts {
+        let is_allowed = |layer: &PathBuf| judge(&platform::locate(layer, within)).is_none();
+        let may_be_hidden = !self.hidden.is_empty() && self.hidden.iter().all(is_allowed);
+        if excluded.is_some() || self.is_the_hosts_root || may_be_hidden {
             return excluded;
         }
         for _ in 0..if self.paths.is_empty() { 0 } else { MAX_LOOKS } {

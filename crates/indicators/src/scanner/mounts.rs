@@ -84,6 +84,16 @@ impl Mounts {
         self.by_path.values()
     }
 
+    /// Those of the host that lie under later ones.
+    pub fn covered(&self) -> Result<Vec<Mount>> {
+        let mut all = platform::every_mount().context("cannot list the host's file systems")?;
+        all.retain(|it| {
+            it.path.starts_with(&self.root)
+                && self.at(&it.path).is_none_or(|shown| shown.source != it.source)
+        });
+        Ok(all)
+    }
+
     pub fn root(&self) -> &Path {
         &self.root
     }

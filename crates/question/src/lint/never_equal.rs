@@ -3,22 +3,24 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cel::IdedExpr;
-use cel::common::ast::{Expr, LiteralValue};
+use cel::common::ast::{CallExpr, Expr, LiteralValue};
 
 use super::children;
-use super::parts::{Loops, Part, text_of};
+use super::parts::{Loops, Part, Reading, Readings};
 use crate::lower::Mistake;
 use crate::nearest;
 use crate::operators::Operator::{self, Equal, In, Index, NotEqual};
 use crate::shapes::{Shape, is_sid};
 
-/// What a question looks for in a part of the facts.
+/// What a question looks for in a value.
 struct Test<'a> {
+    /// Of the member or the literal that is sought.
     id: u64,
-    part: Part,
+    within: Readings<'a>,
     sought: Sought<'a>,
 }
 
+#[derive(Clone, Copy)]
 enum Sought<'a> {
     Member(&'a str),
     Value(&'a LiteralValue),
@@ -26,84 +28,144 @@ enum Sought<'a> {
     Piece(&'a str, fn(&str, &str) -> bool),
 }
 
+#[derive(Default)]
+struct Found<'a> {
+    tests: Vec<Test<'a>>,
+    /// How often a loop's variable gives each literal.
+    uses: BTreeMap<u64, usize>,
+}
+
 /// They include what [`refuse`] would, since a monitor that was stored with a slip is still asked.
 pub fn warnings(question: &IdedExpr) -> BTreeSet<String> {
-    let tests = tests_in(question);
+    let found = Found::of(question);
+    let slips = found.slips().into_iter().map(|(_, path, slip)| (path, as_sentence(slip)));
+    let doubts = found.tests.iter().flat_map(|test| {
+        test.within.iter().filter_map(|it| {
+            let Reading::Part(part) = it else { return None };
+            Some((&*part.path, doubt(part, test.sought)?))
+        })
+    });
     // One warning does for a whole list of the same slip.
-    let judged = tests
-        .iter()
-        .filter_map(|it| Some((&it.part.path, slip(it).map(as_sentence).or_else(|| doubt(it))?)));
-    BTreeMap::from_iter(judged.rev()).into_values().collect()
+    BTreeMap::from_iter(Vec::from_iter(slips.chain(doubts)).into_iter().rev())
+        .into_values()
+        .collect()
 }
 
 /// Refuses to look for a member or a value that no host's fact can have.
 pub fn refuse(question: &IdedExpr) -> Result<(), Mistake> {
-    let judge = |it: &Test<'_>| Some(Mistake { id: it.id, message: slip(it)? });
-    tests_in(question).iter().find_map(judge).map_or(Ok(()), Err)
+    let found = Found::of(question);
+    let first = found.slips().into_iter().next();
+    first.map_or(Ok(()), |(id, _, message)| Err(Mistake { id, message }))
 }
 
 fn as_sentence(slip: String) -> String {
     if slip.ends_with('?') { slip } else { slip + "." }
 }
 
-fn tests_in(question: &IdedExpr) -> Vec<Test<'_>> {
-    let mut found = Vec::new();
-    find(question, &Loops::default(), &mut found);
-    found
-}
+impl<'a> Found<'a> {
+    fn of(question: &'a IdedExpr) -> Self {
+        let mut found = Self::default();
+        found.visit(question, &Loops::default());
+        found
+    }
 
-fn find<'a>(tree: &'a IdedExpr, loops: &Loops<'a>, found: &mut Vec<Test<'a>>) {
-    let part = |tree| Part::of(tree, loops);
-    let mut add = |id, part: Option<Part>, sought| {
-        found.extend(part.map(|part| Test { id, part, sought }));
-    };
-    match &tree.expr {
-        Expr::Comprehension(each) => {
-            find(&each.iter_range, loops, found);
-            return find(&each.loop_step, &loops.within(each), found);
+    /// Each with its ID and its part's path. A loop may hold one list of texts against addresses and
+    /// against names, so a literal is a slip only if every use of it is.
+    fn slips(&self) -> Vec<(u64, &str, String)> {
+        let judged = self.tests.iter().filter_map(|test| {
+            let mut slips = test.within.iter().map(|it| slip(it, test.sought));
+            let (path, first) = slips.next()??;
+            slips.all(|it| it.is_some()).then_some((test.id, path, first))
+        });
+        let (mut all, mut other_uses) = (Vec::from_iter(judged), self.uses.clone());
+        for (id, ..) in &all {
+            other_uses.entry(*id).and_modify(|it| *it = it.saturating_sub(1));
         }
-        Expr::Select(select) => add(tree.id, part(&select.operand), Sought::Member(&select.field)),
-        Expr::Call(call) => match (Operator::named(&call.func_name), &call.args[..]) {
-            (Some(Index), [whole, key]) if let Some(name) = text_of(key) => {
-                add(key.id, part(whole), Sought::Member(name));
+        all.retain(|it| other_uses.get(&it.0).is_none_or(|it| *it == 0));
+        all
+    }
+
+    fn visit(&mut self, tree: &'a IdedExpr, loops: &Loops<'a>) {
+        let of = |tree| Readings::of(tree, loops);
+        match &tree.expr {
+            Expr::Comprehension(each) => {
+                self.visit(&each.iter_range, loops);
+                return self.visit(&each.loop_step, &loops.within(each));
             }
-            (Some(operator @ (Equal | NotEqual | In)), [left, right]) => {
-                let (ours, theirs) = match (operator, &right.expr) {
-                    (In, Expr::List(list)) => (&list.elements[..], None),
-                    (In, _) => (&[][..], part(right).and_then(Part::item)),
-                    _ => (std::slice::from_ref(right), part(right)),
-                };
-                for (one, part) in ours.iter().map(|it| (it, part(left))).chain([(left, theirs)]) {
-                    if let Expr::Literal(literal) = &one.expr {
-                        add(one.id, part, Sought::Value(literal));
-                    }
+            Expr::Ident(_) => {
+                for (id, _) in of(tree).literals().chain(of(tree).items().literals()) {
+                    *self.uses.entry(id).or_default() += 1;
                 }
             }
-            (_, [piece]) if let Some((whole, text)) = call.target.as_ref().zip(text_of(piece)) => {
-                let search: Option<fn(&str, &str) -> bool> = match &*call.func_name {
-                    "contains" => Some(|it, piece| it.contains(piece)),
-                    "startsWith" => Some(|it, piece| it.starts_with(piece)),
-                    "endsWith" => Some(|it, piece| it.ends_with(piece)),
-                    _ => None,
-                };
-                search
-                    .into_iter()
-                    .for_each(|it| add(piece.id, part(whole), Sought::Piece(text, it)));
-            }
+            Expr::Select(select) => self.tests.push(Test {
+                id: tree.id,
+                within: of(&select.operand),
+                sought: Sought::Member(&select.field),
+            }),
+            Expr::Call(call) => match (Operator::named(&call.func_name), &call.args[..]) {
+                (Some(Index), [whole, key]) => self.add_texts(&of(whole), &of(key), Sought::Member),
+                (Some(operator @ (Equal | NotEqual | In)), [left, right]) => {
+                    let (left, right) = (of(left), of(right));
+                    let right = if operator == In { right.items() } else { right };
+                    self.add(&left, &right, |it| Some(Sought::Value(it)));
+                    self.add(&right, &left, |it| Some(Sought::Value(it)));
+                }
+                (_, [piece])
+                    if let Some((whole, is_in)) = call.target.as_ref().zip(search(call)) =>
+                {
+                    self.add_texts(&of(whole), &of(piece), |it| Sought::Piece(it, is_in));
+                }
+                _ => {}
+            },
             _ => {}
-        },
-        _ => {}
+        }
+        children(tree).into_iter().for_each(|child| self.visit(child, loops));
     }
-    children(tree).into_iter().for_each(|child| find(child, loops, found));
+
+    fn add(
+        &mut self,
+        within: &Readings<'a>,
+        values: &Readings<'a>,
+        sought: impl Fn(&'a LiteralValue) -> Option<Sought<'a>>,
+    ) {
+        let test = |(id, it)| Some(Test { id, within: within.clone(), sought: sought(it)? });
+        self.tests.extend(values.literals().filter_map(test));
+    }
+
+    fn add_texts(
+        &mut self,
+        within: &Readings<'a>,
+        values: &Readings<'a>,
+        sought: impl Fn(&'a str) -> Sought<'a>,
+    ) {
+        self.add(within, values, |it| match it {
+            LiteralValue::String(text) => Some(sought(text.inner())),
+            _ => None,
+        });
+    }
 }
 
-/// Why no host could pass this test.
-fn slip(Test { part, sought, .. }: &Test<'_>) -> Option<String> {
-    let Part { path, shape, .. } = part;
-    match *sought {
-        Sought::Value(LiteralValue::Null) => None,
-        Sought::Value(_) if part.lists > 0 => Some(is_a_list(path)),
-        _ if part.lists > 0 => None,
+fn search(call: &CallExpr) -> Option<fn(&str, &str) -> bool> {
+    match &*call.func_name {
+        "contains" => Some(|it, piece| it.contains(piece)),
+        "startsWith" => Some(|it, piece| it.starts_with(piece)),
+        "endsWith" => Some(|it, piece| it.ends_with(piece)),
+        _ => None,
+    }
+}
+
+/// The path of the part in which no host has what is `sought`, and why not.
+fn slip<'a>(within: &'a Reading<'_>, sought: Sought<'_>) -> Option<(&'a str, String)> {
+    let part @ Part { path, shape, .. } = match (within, sought) {
+        (_, Sought::Value(LiteralValue::Null)) => return None,
+        (Reading::Part(part), _) => part,
+        (Reading::List(items), Sought::Value(_)) => {
+            let Reading::Part(Part { path, .. }) = items.iter().next()? else { return None };
+            return Some((path, is_a_list(path)));
+        }
+        _ => return None,
+    };
+    let why = match sought {
         Sought::Value(LiteralValue::String(key)) if part.is_key => no_member(part, key.inner()),
         Sought::Value(literal) if part.is_key => no_value(path, Shape::Text, literal),
         _ if part.is_key => None,
@@ -115,7 +177,8 @@ fn slip(Test { part, sought, .. }: &Test<'_>) -> Option<String> {
             }
             _ => None,
         },
-    }
+    };
+    Some((path, why?))
 }
 
 fn no_member(Part { path, shape, .. }: &Part, key: &str) -> Option<String> {
@@ -170,7 +233,7 @@ fn choices(given: &str, verb: &str, all: &[&str]) -> String {
     }
 }
 
-fn doubt(Test { part, sought, .. }: &Test<'_>) -> Option<String> {
+fn doubt(part: &Part, sought: Sought<'_>) -> Option<String> {
     let Sought::Value(literal) = sought else { return None };
     match (part.shape, literal) {
         (Shape::OneOf(_), LiteralValue::String(text)) if text.inner() == "found" => Some(

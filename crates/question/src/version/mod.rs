@@ -27,6 +27,9 @@ const SERIES: Failure<'static> = Failure::Incomplete(
 const NO_PRODUCT: Failure<'static> = Failure::Incomplete(
     b"the order of these versions depends on their product; ask in the form that the fact has",
 );
+const CODE_NAME: Failure<'static> = Failure::Incomplete(
+    b"`os.version` is a number here, such as `22.04`, and no code name or other word",
+);
 const SETUP_STEPS: usize = 16;
 const BYTES_PER_STEP: usize = 2;
 
@@ -119,13 +122,20 @@ fn could_be_its_series(asked: &str, installed: &str) -> bool {
 }
 
 /// Whether an installed version is one that is written otherwise. A text with no digit, such as
-/// "unknown", is no version. Any other that cannot be read may have been meant as this one.
+/// "unknown", is no version, unless it is a system's code name. Any other that cannot be read may have been meant as this one.
 pub fn equal<'a>(
     installed: (&'a [u8], Rules),
     asked: Value<'a>,
     meter: &Meter,
 ) -> Outcome<'a, bool> {
     let text = asked.text().unwrap_or_default();
+    if installed.1.product == Product::System
+        && text.first().is_some_and(u8::is_ascii_alphabetic)
+        && as_version(text).is_none()
+        && as_version(installed.0).is_some()
+    {
+        return Err(CODE_NAME);
+    }
     if !may_be_equal(installed, text, meter)? && as_version(text).is_some_and(is_one_version) {
         return Ok(false);
     }

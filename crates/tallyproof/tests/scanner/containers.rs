@@ -147,6 +147,40 @@ fn an_overlay_whose_layers_have_other_names_on_the_host_is_a_gap_where_anything_
 }
 
 #[test]
+fn an_excluded_layer_is_not_read_once_its_path_leads_elsewhere() {
+    let over = |layer: &str| format!("mount -t overlay x -o lowerdir=$PWD/{layer}:$PWD/srv/none");
+    let (bound, direct) =
+        (format!("mount --bind srv/keys mnt/a; {}", over("mnt/a")), over("srv/keys"));
+    for mounts in [
+        format!("{bound} tmp; umount mnt/a"),
+        format!("{bound} tmp; umount mnt/a; rmdir mnt/a"),
+        format!("{bound} tmp; mount -t tmpfs x mnt/a"),
+        format!("{bound} tmp; mount -t tmpfs x mnt"),
+        format!("mount --bind srv/keys tmp; {} tmp", over("tmp")),
+        format!("{direct} tmp; mount -t tmpfs x srv/keys"),
+        format!("{direct} tmp; mount -t tmpfs x srv"),
+    ] {
+        let script =
+            format!("mkdir -p srv/keys srv/none mnt/a tmp; printf abc >srv/keys/key; {mounts}");
+        assert_all(scans("", &script, "/tmp/key"), "found", &mounts);
+        let Some(said) = scans("exclude = ['/srv/keys']", &script, "/tmp/key") else { return };
+        let is_unread = |it: &String| it == "clean" || it.contains("does not allow");
+        assert!(said.iter().all(is_unread), "{mounts}: {said:?}");
+    }
+}
+
+#[test]
+fn a_jail_in_an_overlay_that_the_host_lacks_is_a_gap_where_anything_is_excluded() {
+    let script = r#"mkdir -p srv/keys/tmp srv/none mnt; printf abc >srv/keys/tmp/key
+        mount -t overlay x -o lowerdir=$PWD/srv:$PWD/opt mnt
+        python3 -c 'import os, time; os.chroot("mnt/keys"); os.write(3, bytes([48, 10])); time.sleep(600)' &
+        read _ <&3; umount -l mnt"#;
+    assert_all(scans("", script, "/tmp/key"), "found", script);
+    let Some(said) = scans("exclude = ['/srv/keys']", script, "/tmp/key") else { return };
+    assert!(said.iter().all(|it| it.contains("does not allow")), "{said:?}");
+}
+
+#[test]
 fn a_container_on_an_overlay_is_searched_and_clean_whatever_else_is_excluded() {
     let image = "rm -rf var; mkdir -p var/low/tmp var/up var/work var/c; ln -s low var/link
         echo milk | tee var/low/tmp/receipt >var/low/tmp/log; ln -s log var/low/tmp/link";

@@ -182,7 +182,8 @@ fn a_share_that_hangs_is_a_gap_and_hides_no_other_file() {
         let by_path = ["--path", "/tmp/none", "--path", "/*/skimmer"];
         [host.scan(&["--hash", HASH]), host.scan_with(RULE), host.scan(&by_path)]
     };
-    assert_eq!(scans().map(|it| it.contains("cannot read /tmp")), [true; 3]);
+    let said = scans();
+    assert!(said.iter().all(|it| it.contains("cannot read /tmp")), "{said:?}");
     host.plant("opt/abc", "abc");
     host.plant("opt/skimmer", "track2=");
     assert_eq!(scans(), ["found /opt/abc", "found /opt/skimmer", "found /opt/skimmer"]);

@@ -14,6 +14,7 @@ mod socket_tables;
 mod sockets;
 mod strays;
 mod system;
+mod thread_files;
 
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;

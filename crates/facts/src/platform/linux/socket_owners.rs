@@ -4,7 +4,6 @@
 //! close one, so the lists of those that sleep are not read again.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
@@ -16,6 +15,7 @@ use serde_json::{Value, json};
 
 use super::pids::{CpuTime, HIDDEN, Pids, has_exited};
 use super::processes;
+use super::thread_files::ThreadFiles;
 use crate::sources::cannot_read;
 use crate::sources::sockets::{Handle, Owners};
 
@@ -32,6 +32,7 @@ pub struct SocketOwners {
     known: BTreeMap<(u32, u64), Holder>,
     /// The sockets for which the last reading found no process.
     unowned: BTreeSet<Handle>,
+    threads: ThreadFiles,
 }
 
 /// With the protocol of each that was in no table.
@@ -40,6 +41,8 @@ type Held = BTreeMap<Handle, Option<Box<str>>>;
 struct Holder {
     cpu: CpuTime,
     sockets: Result<Held, &'static str>,
+    /// The threads whose lists were taken for the first one's.
+    skipped: Vec<u32>,
     description: Option<Value>,
     /// Its file can be moved or deleted while it sleeps.
     program: Option<PathBuf>,
@@ -47,10 +50,15 @@ struct Holder {
 
 impl SocketOwners {
     pub fn new(root: &Path) -> Self {
-        Self { pids: Pids::new(root), known: BTreeMap::new(), unowned: BTreeSet::new() }
+        let (known, unowned, threads) = Default::default();
+        Self { pids: Pids::new(root), known, unowned, threads }
     }
 
-    pub fn find(&mut self, wanted: &BTreeSet<Handle>) -> Result<Owners> {
+    pub fn find(
+        &mut self,
+        wanted: &BTreeSet<Handle>,
+        list_again: impl FnOnce() -> Result<BTreeSet<Handle>>,
+    ) -> Result<Owners> {
         let until = spent() + MAX_CPU;
         let mut owners = self.look(wanted, until)?;
         let unowned = wanted.iter().copied().filter(|it| !owners.by_handle.contains_key(it));
@@ -58,6 +66,20 @@ impl SocketOwners {
         // A process may have handed its socket to a child that was not yet listed.
         if !self.unowned.is_subset(&before) && spent() < until - MAX_CPU / 2 {
             owners = self.look(wanted, until)?;
+        }
+        if owners.gap.is_none() {
+            let unowned =
+                self.unowned.iter().copied().filter(|it| !owners.by_handle.contains_key(it));
+            let proc = &self.pids.proc;
+            let skipped = self.known.iter().flat_map(|((pid, _), holder)| {
+                holder.skipped.iter().map(move |it| proc.join(format!("{pid}/task/{it}/fd")))
+            });
+            self.threads.seek(&unowned.collect(), skipped, list_again)?;
+            if self.threads.read_on(|| spent() < until) {
+                self.known.retain(|_, it| it.skipped.is_empty());
+                owners = self.look(wanted, spent() + MAX_CPU)?;
+            }
+            owners.gap = owners.gap.or((!self.threads.is_done()).then_some(TOO_MANY));
         }
         Ok(owners)
     }
@@ -70,13 +92,14 @@ impl SocketOwners {
         for &(id @ (pid, _), _) in listed.iter() {
             let holder = self.known.entry(id).or_insert_with(|| {
                 let cpu = self.pids.cpu_time(pid);
+                let (process, mut skipped) = (self.pids.proc.join(pid.to_string()), Vec::new());
                 let sockets =
-                    match open_sockets(&self.pids.proc.join(pid.to_string()), wanted, until) {
+                    match open_sockets(&process, wanted, until, &self.threads, &mut skipped) {
                         Err(error) if has_exited(&error) => Ok(Held::new()),
                         Err(error) if error.kind() == io::ErrorKind::TimedOut => Err(TOO_MANY),
                         sockets => sockets.or(Err(WITHHELD)),
                     };
-                Holder { cpu, sockets, description: None, program: None }
+                Holder { cpu, sockets, skipped, description: None, program: None }
             });
             owners.gap = owners.gap.or(holder.sockets.as_ref().err().copied());
             if holder.sockets.as_ref().is_ok_and(|it| !it.is_empty()) {
@@ -110,7 +133,13 @@ fn spent() -> Duration {
 
 /// A process whose first thread has ended shows its files only through its others, and a thread may
 /// have files of its own. Most share one list, and from Linux 6.2 a list's size is its length.
-fn open_sockets(process: &Path, wanted: &BTreeSet<Handle>, until: Duration) -> io::Result<Held> {
+fn open_sockets(
+    process: &Path,
+    wanted: &BTreeSet<Handle>,
+    until: Duration,
+    searched: &ThreadFiles,
+    skipped: &mut Vec<u32>,
+) -> io::Result<Held> {
     let threads = fs::read_dir(process.join("task")).into_iter().flatten().flatten();
     let threads = threads.filter(|it| Some(&*it.file_name()) != process.file_name());
     let (mut sockets, mut files, mut first) = (Held::new(), 0, None::<(PathBuf, usize)>);
@@ -120,8 +149,11 @@ fn open_sockets(process: &Path, wanted: &BTreeSet<Handle>, until: Duration) -> i
     {
         if let Some((first, its_files)) = &first
             && files + its_files > FEW_FILES
+            && !searched.is_own(&list)
             && length(&list).is_none_or(|it| it == *its_files as u64 || Some(it) == length(first))
         {
+            let thread = list.parent().and_then(Path::file_name);
+            skipped.extend(thread.and_then(|it| it.to_str()?.parse::<u32>().ok()));
             continue;
         }
         let entries = match fs::read_dir(&list) {
@@ -149,7 +181,7 @@ fn open_sockets(process: &Path, wanted: &BTreeSet<Handle>, until: Duration) -> i
                     if has_exited(&error) || error.kind() == io::ErrorKind::InvalidFilename => {}
                 Err(error)
                     if first.is_some() && error.kind() == io::ErrorKind::PermissionDenied => {}
-                target => match inode(target?.as_os_str().as_bytes()) {
+                target => match inode(&target?) {
                     Some(handle) if sockets.contains_key(&handle) => {}
                     Some(handle) if wanted.contains(&handle) => _ = sockets.insert(handle, None),
                     Some(handle) => _ = sockets.insert(handle, protocol(&link)?),
@@ -183,8 +215,9 @@ fn protocol(link: &Path) -> io::Result<Option<Box<str>>> {
     Ok(Some(name.replace(|it: char| !it.is_ascii_alphanumeric(), "_").into()))
 }
 
-fn inode(target: &[u8]) -> Option<Handle> {
-    str::from_utf8(target.strip_prefix(b"socket:[")?.strip_suffix(b"]")?).ok()?.parse().ok()
+/// Of the socket to which a link among a process's open files leads.
+pub fn inode(target: &Path) -> Option<Handle> {
+    target.to_str()?.strip_prefix("socket:[")?.strip_suffix(']')?.parse().ok()
 }
 
 #[cfg(test)]
@@ -210,7 +243,8 @@ mod tests {
         for name in 0..20 {
             let old = std::mem::replace(&mut path, dir.path().join(name.to_string()));
             fs::rename(old, &path).unwrap();
-            let mut readings = (0..100).map(|_| owners.find(&wanted).unwrap());
+            let mut readings =
+                (0..100).map(|_| owners.find(&wanted, || Ok(wanted.clone())).unwrap());
             let holder = readings.find_map(|mut it| it.processes.remove(&child.id())).unwrap();
             assert_eq!(holder["path"], json!(path.canonicalize().unwrap()));
         }

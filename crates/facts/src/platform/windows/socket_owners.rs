@@ -17,7 +17,11 @@ impl SocketOwners {
         Self(System::new().ok())
     }
 
-    pub fn find(&mut self, wanted: &BTreeSet<Handle>) -> Result<Owners> {
+    pub fn find(
+        &mut self,
+        wanted: &BTreeSet<Handle>,
+        _list_again: impl FnOnce() -> Result<BTreeSet<Handle>>,
+    ) -> Result<Owners> {
         let (system, mut owners) = (refresh(&mut self.0)?, Owners::default());
         for &pid in wanted {
             // If it has ended, a child that nothing names may still hold the socket.

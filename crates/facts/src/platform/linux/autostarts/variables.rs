@@ -15,6 +15,9 @@ const STARTS: [&str; 5] = ["LD_", "BASH_", "PERL5", "CORECLR_", "DOTNET_STARTUP_
 const ENDS: [&str; 9] =
     ["PATH", "OPT", "OPTS", "OPTIONS", "MODULES", "SHELL", "_COMMAND", "STARTUP", "RUBYLIB"];
 const WHOLE: [&str; 4] = ["ENV", "PS4", "PYTHONWARNINGS", "PYTHONHOME"];
+const QUOTES: [char; 2] = ['"', '\''];
+/// Keys and certificates are wrapped at 64 letters or more, and base64 seldom at under this many.
+const KEY_LINE_BYTES: usize = 60;
 
 /// Where systemd looks for its settings and its generators.
 pub const CONFIGURATION: [&str; 5] = ["/etc", "/run", "/usr/local/lib", "/usr/lib", "/lib"];
@@ -22,14 +25,17 @@ const MANAGERS_KEYS: [&str; 2] = ["DefaultEnvironment", "ManagerEnvironment"];
 
 /// As an item's `command` has it.
 pub fn shown(name: &str, value: &str) -> String {
-    let value = value.trim_matches(['"', '\'']);
+    let value = value.trim_matches(QUOTES);
+    format!("{name}={}", if is_acted_on(name) || names_a_file(value) { value } else { "" })
+}
+
+fn names_a_file(value: &str) -> bool {
     // An address, which may have a password, has two slashes.
     let is_path = |it: &str| {
         ["/", "~/", "./", "%h/", "$HOME/"].iter().any(|start| it.starts_with(start))
             && !it.starts_with("//")
     };
-    let names_a_file = value.split([' ', ':', '=', ',', ';', '(', '`', '"', '\'']).any(is_path);
-    format!("{name}={}", if is_acted_on(name) || names_a_file { value } else { "" })
+    value.split([' ', '\t', ':', '=', ',', ';', '(', '`', '"', '\'']).any(is_path)
 }
 
 fn is_acted_on(name: &str) -> bool {
@@ -38,26 +44,55 @@ fn is_acted_on(name: &str) -> bool {
         || WHOLE.contains(&name)
 }
 
-/// With all of a quoted value on its first line, if it is acted on. Any other may be a private key.
-/// The later lines stay too, since PAM reads each by itself.
-fn with_whole_values(text: &str) -> String {
-    let (mut lines, mut whole) = (text.lines(), String::new());
+/// Each name with its value. A quoted one may go on over later lines, which also count by themselves,
+/// since PAM reads them so.
+fn variables_in(text: &str, files: &mut Files) -> Vec<(String, String)> {
+    let (mut all, mut lines) = (settings(text), text.lines());
     while let Some(line) = lines.next() {
-        whole += line;
-        if let Some((name, value)) = line.split_once('=')
-            && name.split_whitespace().last().is_some_and(is_acted_on)
-            && let Some(quote) = value.trim_start().chars().next().filter(|it| "\"'".contains(*it))
-        {
-            let quotes = |it: &str| it.replace("\\\"", "").matches(quote).count();
-            let (mut is_open, mut rest) = (quotes(value) == 1, lines.clone());
-            while let Some(next) = rest.next().filter(|_| is_open) {
-                whole.extend([" ", next.trim()]);
-                is_open = quotes(next) == 0;
+        let is_comment = line.trim_start().starts_with(['#', ';']);
+        let Some((name, first)) = line.split_once('=').filter(|_| !is_comment) else { continue };
+        let (mut value, mut quote) = (vec![first.trim()], quote_left_open(first, None));
+        while let Some(next) = quote.and_then(|_| lines.next()) {
+            value.push(next.trim());
+            quote = quote_left_open(next, quote);
+        }
+        if value.len() == 1 {
+            continue;
+        }
+        if name.split_whitespace().last().is_some_and(is_acted_on) {
+            all.push((name.trim().into(), value.join(" ")));
+            continue;
+        }
+        // The other lines may be secrets, and a line of a private key can start with a slash.
+        let is_a_key = value.iter().any(|it| is_base64(it) && it.len() >= KEY_LINE_BYTES);
+        for line in value[1..].iter().map(|it| it.trim_matches(QUOTES)) {
+            if names_a_file(line)
+                && (!is_a_key || !is_base64(line) || files.find(line.as_ref()).is_some())
+            {
+                all.push((name.trim().into(), line.into()));
             }
         }
-        whole.push('\n');
     }
-    whole
+    all
+}
+
+/// As systemd reads a value: a quote opens only at its start, or after another has closed.
+fn quote_left_open(line: &str, mut open: Option<char>) -> Option<char> {
+    let mut letters = line.chars();
+    while let Some(letter) = letters.next() {
+        match open {
+            Some('"') if letter == '\\' => _ = letters.next(),
+            Some(quote) => open = open.filter(|_| letter != quote),
+            None if QUOTES.contains(&letter) => open = Some(letter),
+            None if letter.is_whitespace() => {}
+            None => break,
+        }
+    }
+    open
+}
+
+fn is_base64(line: &str) -> bool {
+    line.trim_matches(QUOTES).bytes().all(|it| it.is_ascii_alphanumeric() || b"+/=".contains(&it))
 }
 
 /// Those of a line such as `Environment=A=1 "B=2 3"`.
@@ -75,9 +110,7 @@ pub fn add_files(pattern: &Path, entry: Autostart, files: &mut Files, found: &mu
         let source = &path.to_string_lossy();
         let own_name = name_of(&path);
         let name = if entry.name.is_empty() { &own_name } else { entry.name };
-        for (variable, value) in
-            settings(&with_whole_values(&files.text(&path).unwrap_or_default()))
-        {
+        for (variable, value) in variables_in(&files.text(&path).unwrap_or_default(), files) {
             // As a shell writes it, or PAM.
             let variable = variable.trim_start_matches("export ").split_whitespace().next();
             // A line of a key or a certificate may end with `=`.
