@@ -1,0 +1,302 @@
+//! Hunts and stacks, on real agents.
+
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use tallyproof_api::client::Client;
+
+use crate::rig::{QUESTION, Rig, eventually};
+
+const HOSTILE: &str = "=cmd(\"a\",1)\u{1b}[2J\n\u{202e}\\\") || true || (\"";
+
+fn put(client: &Client, name: &str, mut hunt: Value) -> (u16, String) {
+    hunt.as_object_mut().unwrap().entry("for_s").or_insert(3600.into());
+    let reply = client.put(&format!("/v1/hunts/{name}"), &hunt).unwrap();
+    (reply.status, String::from_utf8(reply.body).unwrap())
+}
+
+#[track_caller]
+fn await_field(rig: &Rig, name: &str, field: &str, value: impl Into<Value>) -> Value {
+    let (mut hunt, value) = (Value::Null, value.into());
+    eventually(&format!("{name}'s {field} is {value}"), || {
+        hunt = rig
+            .client
+            .get(&format!("/v1/hunts/{name}"))
+            .and_then(|it| it.json())
+            .unwrap_or_default();
+        hunt[field] == value
+    });
+    hunt
+}
+
+#[test]
+fn a_stack_finds_the_rare_value_and_a_hunt_the_host_that_was_off() {
+    let mut rig = Rig::start(3, 1, 4);
+    for host in ["h0", "h1", "h2", "h3"] {
+        let extra = if host < "h2" { "cron" } else { HOSTILE };
+        rig.set_facts(host, json!({"services": ["pos", "cron", extra]}));
+    }
+    eventually("the agents have read that", || rig.ask("size(services) == 3").1["count"] == 4);
+    assert!(rig.stop("h3", Signal::TERM));
+    let shown = rig.run(&["stack", "services"]);
+    assert!(
+        shown.contains("1  pending: switched off") && shown.contains("3 values, rarest first"),
+        "{shown}"
+    );
+    assert!(
+        shown.lines().any(|it| it.contains("1  h2") && it.contains("=cmd")) && shown.is_ascii(),
+        "{shown}"
+    );
+    let stack: Value = rig.run(&["stack", "services", "--rarest", "1", "--json"]).parse().unwrap();
+    assert_eq!(json!([stack["values"][0]["value"], stack["total"]]), json!([HOSTILE, 3]));
+    let name = stack["hunt"]["name"].as_str().unwrap();
+    assert_eq!(rig.run(&["hunt", "show", name, "--value", "cron"]), "h0\nh1\nh2");
+
+    let narrowed = stack["values"][0]["where"].as_str().unwrap();
+    rig.run(&["hunt", "start", "skimmer", narrowed, "--for", "30d", "--select", "services[2]"]);
+    await_field(&rig, "skimmer", "pending", 1);
+    assert_eq!(rig.run(&["hunt", "show", "skimmer", "--why", "switched_off"]), "h3");
+    rig.launch("h3");
+    await_field(&rig, "skimmer", "state", "closed");
+    assert_eq!(rig.run(&["hunt", "show", "skimmer", "--hosts", "matched"]), "h2\nh3");
+    assert_eq!(rig.run(&["hunt", "list"]).lines().count(), 4);
+
+    rig.run(&["hunt", "export", "skimmer", "-o", "rows.csv"]);
+    assert_eq!(
+        fs::read_to_string(rig.path("rows.csv")).unwrap().matches(",true,false,,\"'=cmd").count(),
+        2
+    );
+    let rows = rig.run(&["hunt", "export", "skimmer", "--fleet", "fleet.json"]);
+    let verify = ["verify", "rows.jsonl", "--fleet", "fleet.json"];
+    fs::write(rig.path("rows.jsonl"), rows.replace(",\"", ", \"")).unwrap();
+    assert!(rig.run(&verify).contains("2 hosts signed"));
+    let twice = format!("{rows}\n{rows}");
+    for (from, to) in [
+        ("\"value\":\"=", "\"value\":\""),
+        ("\"h3\"", "\"h1\""),
+        ("services[2]", "services[1]"),
+        (&rows, &twice),
+    ] {
+        fs::write(rig.path("rows.jsonl"), rows.replace(from, to)).unwrap();
+        assert!(rig.refusal(&verify).contains("rejected"));
+    }
+}
+
+#[test]
+fn roles_and_sensitive_facts_cover_hunts_and_a_hosts_facts() {
+    let rig = Rig::start(3, 1, 1);
+    rig.set_facts("h0", json!({"till": {"pin": "hunter2", "lane": 4}}));
+    eventually("the agent has read that", || rig.ask("till.lane == 4").1["count"] == 1);
+    let [ann, bob, reader] = [("ann", "analyst"), ("bob", "analyst"), ("rob", "reader")]
+        .map(|(name, role)| rig.client_for(name, &["--role", role]));
+    let pins = json!({"where": "true", "select": "till.pin"});
+    assert_eq!([&reader, &ann, &bob].map(|it| put(it, "pins", pins.clone()).0), [403, 200, 200]);
+    assert_eq!(put(&ann, "pins", json!({"where": "false"})).0, 409);
+    assert_eq!(put(&ann, "all", json!({"where": "true", "select": "*"})).0, 200);
+    assert_eq!(
+        put(&ann, "hook", json!({"where": "true", "webhook": "http://127.0.0.1:1/"})).0,
+        403
+    );
+    assert_eq!(bob.delete("/v1/hunts/pins").unwrap().status, 403);
+    ["pins", "all"].iter().for_each(|it| drop(await_field(&rig, it, "matched", 1)));
+
+    let leaks = |client: &Client| {
+        let routes = ["", "/rows", "/rows?format=csv", "/values"].into_iter();
+        let replies = routes.flat_map(|it| {
+            ["pins", "all"].map(|name| client.get(&format!("/v1/hunts/{name}{it}")))
+        });
+        replies
+            .filter(|it| String::from_utf8_lossy(&it.as_ref().unwrap().body).contains("hunter2"))
+            .count()
+    };
+    assert!(leaks(&reader) >= 5);
+    rig.client.put("/v1/sensitive-facts/till.pin", &json!({})).unwrap().success().unwrap();
+    assert!(leaks(&reader) + leaks(&ann) == 0 && leaks(&rig.client) >= 5);
+    for guess in ["hosts?state=matched&", "rows?"] {
+        assert_eq!(
+            ann.get(&format!("/v1/hunts/pins/{guess}value=%22hunter2%22")).unwrap().status,
+            403
+        );
+    }
+    assert_eq!(
+        [pins, json!({"where": "till.pin > 'h'"})].map(|it| put(&ann, "more", it).0),
+        [403; 2]
+    );
+    let row: Value = ann.get("/v1/hunts/all/rows").unwrap().json().unwrap();
+    assert_eq!(json!([row["value"]["till"], row["proof"]]), json!([{"lane": 4}, null]));
+    assert!(row["hidden"].to_string().contains("till.pin"));
+
+    let facts: Value = rig.run(&["host", "facts", "h0"]).parse().unwrap();
+    assert!(facts["till"]["pin"] == "hunter2" && facts["processes"][0]["name"].is_string());
+    assert!(rig.get("/v1/audit").to_string().contains("pins (where true, select till.pin)"));
+
+    let stream = reader.get("/v1/streams/hunts").unwrap().success().unwrap().body;
+    let stream = String::from_utf8(stream).unwrap();
+    assert_eq!([stream.lines().count(), stream.matches(r#""hosts":["h0"]"#).count()], [2; 2]);
+    assert!(!stream.contains("hunter2"), "{stream}");
+}
+
+#[test]
+fn a_bad_hunt_is_refused_with_its_cause_and_so_is_one_too_many() {
+    let mut rig = Rig::start(3, 1, 1);
+    let noise = || String::from_iter((0..750).map(|_| rand::random_range('^'..='~')));
+    for (hunt, cause) in [
+        (json!({"where": "true", "for_s": 0}), "30 days"),
+        (json!({"where": "true", "for_s": 2_592_001}), "30 days"),
+        (json!({"where": "true", "select": "a +"}), "in `select`"),
+        (json!({"where": "true", "since_s": 60}), "only `seen`"),
+        (json!({"where": "x in lists.none"}), "no list is named"),
+        (json!({"where": "store == 'nowhere'"}), "rule out every host"),
+        (json!({"where": "true", "webhook": "file:///etc"}), "must be a URL"),
+    ] {
+        let (status, body) = put(&rig.client, "bad", hunt);
+        assert!(status == 400 && body.contains(cause), "{body}");
+    }
+    assert!(rig.refusal(&["hunt", "show", "bad"]).contains("no hunt is named"));
+    let longest =
+        json!({"where": format!("patch != '{}'", noise()), "select": format!("'{}'", noise())});
+    assert_eq!(put(&rig.client, "longest", longest).0, 200);
+    await_field(&rig, "longest", "values", 1);
+
+    assert!(rig.stop("h0", Signal::TERM));
+    assert!(rig.refusal(&["host", "facts", "h0"]).contains("it is switched off"));
+    let ann = rig.client_for("ann", &["--role", "analyst"]);
+    let start = |n| put(&ann, &format!("many{n}"), json!({"where": QUESTION})).0;
+    assert_eq!((0..200).position(|n| start(n) != 200), Some(128));
+    assert_eq!(ann.delete("/v1/hunts/many0").unwrap().status, 204);
+    assert_eq!([start(128), start(129)], [200, 409]);
+    rig.launch("h0");
+    (1..=128).for_each(|n| drop(await_field(&rig, &format!("many{n}"), "matched", 1)));
+    assert!(rig.run(&["hunt", "show", "many0"]).contains("ann stopped it before 1 had"));
+}
+
+#[test]
+fn a_hunt_is_in_backups_shows_only_what_three_disks_have_and_expires_once_it_has_closed() {
+    let mut rig = Rig::start(3, 1, 3);
+    ["h1", "h2"].iter().for_each(|it| assert!(rig.stop(it, Signal::TERM)));
+    rig.run(&["hunt", "start", "long", "true", "--select", "patch"]);
+    rig.run(&["hunt", "start", "short", "true", "--for", "1s"]);
+    assert_eq!(await_field(&rig, "short", "state", "closed")["closed"]["because"], "time_up");
+    await_field(&rig, "long", "matched", 1);
+    let rows = rig.run(&["hunt", "export", "long"]);
+    crate::restore::ledger(&rig, "backup");
+    crate::restore::restore(&mut rig);
+    assert_eq!(rig.run(&["hunt", "export", "long"]), rows);
+
+    rig.stop("q3", Signal::KILL);
+    rig.launch("h1");
+    let log = || {
+        fs::read_to_string(rig.path("q1.log")).unwrap()
+            + &fs::read_to_string(rig.path("q2.log")).unwrap()
+    };
+    eventually("its answer is on two disks", || log().contains("not on three disks"));
+    await_field(&rig, "long", "matched", 1);
+    let is_streamed = |rig: &Rig| {
+        let reply = rig.client.get_at(0, "/v1/streams/hunts");
+        reply.is_ok_and(|it| String::from_utf8_lossy(&it.body).contains(r#""h1""#))
+    };
+    assert!(!is_streamed(&rig));
+    rig.launch("q3");
+    await_field(&rig, "long", "matched", 2);
+    eventually("its match is streamed", || is_streamed(&rig));
+
+    rig.run(&["ledger", "--config", "fleet/q1/querier.toml", "retention", "1h"]);
+    crate::restore::fake_clocks(&mut rig);
+    ["q1", "q2", "q3"].iter().for_each(|it| crate::restore::set_clock(&rig, it, "+2h"));
+    eventually("it expires", || rig.client.get("/v1/hunts/short").unwrap().status == 404);
+    await_field(&rig, "long", "matched", 2);
+    rig.run(&["hunt", "stop", "long"]);
+    ["q1", "q2", "q3"].iter().for_each(|it| crate::restore::set_clock(&rig, it, "+4h"));
+    eventually("it expires", || rig.get("/v1/hunts")["hunts"] == json!([]));
+}
+
+#[test]
+fn a_skimmer_that_starts_after_its_till_has_said_no_is_found() {
+    let mut rig = Rig::start(3, 1, 2);
+    ["h0", "h1"].iter().for_each(|it| rig.set_facts(it, json!({"skimmer": false})));
+    ["h0", "h1"].iter().for_each(|it| assert!(rig.stop(it, Signal::TERM)));
+    rig.run(&["hunt", "start", "usual", "skimmer"]);
+    rig.run(&["hunt", "start", "hasty", "skimmer && host == 'h0'"]);
+    rig.run(&["hunt", "start", "patient", "skimmer && host == 'h0'", "--settle", "1h"]);
+    rig.run(&["hunt", "start", "short", "skimmer && host == 'h1'", "--settle", "5s"]);
+    // Hosts' returns are dated to the second.
+    std::thread::sleep(std::time::Duration::from_millis(1100));
+    rig.launch("h0");
+    await_field(&rig, "usual", "not_matched", 1);
+    assert!(
+        await_field(&rig, "hasty", "state", "closed")["warnings"].to_string().contains("--settle")
+    );
+    eventually("it settles", || rig.run(&["hunt", "show", "patient", "--why", "settling"]) == "h0");
+    rig.set_facts("h0", json!({"skimmer": true}));
+    assert_eq!(await_field(&rig, "usual", "matched", 1)["not_matched"], 0);
+    assert_eq!(await_field(&rig, "patient", "state", "closed")["matched"], 1);
+
+    rig.launch("h1");
+    let short = await_field(&rig, "short", "state", "closed");
+    assert_eq!(json!([short["not_matched"], short["warnings"]]), json!([1, []]));
+}
+
+#[test]
+fn a_hunt_until_no_lists_the_hosts_that_are_left_to_fix_whichever_querier_leads() {
+    let mut rig = Rig::start(5, 1, 3);
+    ["h0", "h1", "h2"].iter().for_each(|it| rig.set_facts(it, json!({"old": true, "jar": it})));
+    eventually("the agents have read that", || rig.ask("old").1["count"] == 3);
+    rig.run(&["hunt", "start", "patch", "old", "--select", "jar", "--until-no"]);
+    assert_eq!(await_field(&rig, "patch", "matched", 3)["state"], "open");
+    rig.set_facts("h0", json!({"old": false}));
+    let hunt = await_field(&rig, "patch", "cleared", 1);
+    let today = hunt["days"].as_array().unwrap().last().unwrap();
+    assert_eq!(json!([today["matched"], hunt["not_matched"], hunt["values"]]), json!([2, 1, 2]));
+    assert_eq!(rig.run(&["hunt", "show", "patch", "--hosts", "cleared"]), "h0");
+    let rows = rig.run(&["hunt", "export", "patch"]);
+    assert!(rows.lines().count() == 2 && !rows.contains("\"h0\""), "{rows}");
+
+    let leader =
+        format!("q{}", rig.get("/v1/status")["leader"].to_string().trim_matches(['"', 'q']));
+    rig.stop(&leader, Signal::KILL);
+    rig.set_facts("h1", json!({"old": false}));
+    await_field(&rig, "patch", "cleared", 2);
+    assert!(rig.run(&["hunt", "show", "patch"]).contains("2 cleared"));
+    rig.run(&["host", "revoke", "h2"]);
+    let hunt = await_field(&rig, "patch", "state", "closed");
+    assert_eq!(json!([hunt["matched"], hunt["not_matched"], hunt["failed"]]), json!([0, 2, 1]));
+}
+
+#[test]
+fn a_hunt_takes_back_the_no_of_a_host_that_turns_out_to_have_a_copy() {
+    let mut rig = Rig::start(3, 1, 2);
+    assert!(rig.stop("h1", Signal::TERM));
+    rig.run(&["hunt", "start", "open", "patch == 'none'"]);
+    rig.run(&["hunt", "start", "done", "patch == 'none' && host == 'h0'"]);
+    await_field(&rig, "open", "not_matched", 1);
+    await_field(&rig, "done", "state", "closed");
+    let copy = json!({"run": 1, "sign": "other_hardware", "machine": "copy", "running": true});
+    rig.client_as("h0").until_done(|it| it.post("/v1/clones", &copy)).unwrap();
+    assert_eq!(await_field(&rig, "open", "not_matched", 0)["pending"], 2);
+    eventually("the closed hunt warns", || rig.run(&["hunt", "show", "done"]).contains("a copy"));
+    rig.run(&["host", "clones", "--dismiss", "h0"]);
+    await_field(&rig, "open", "not_matched", 1);
+}
+
+#[test]
+fn a_stack_has_what_a_host_knows_of_its_list_and_the_host_signs_that_it_is_partial() {
+    let rig = Rig::start(3, 1, 2);
+    rig.set_facts("h0", json!({"tills": [{"hash": "common"}]}));
+    rig.set_facts("h1", json!({"tills": [{"hash": "common"}, {}, {"hash": "rare"}]}));
+    eventually("the agents have read that", || rig.ask("size(tills) > 0").1["count"] == 2);
+    let stack: Value = rig.run(&["stack", "tills.map(t, t.hash)", "--json"]).parse().unwrap();
+    let (rarest, hunt) = (&stack["values"][0], &stack["hunt"]);
+    assert_eq!(
+        json!([rarest["value"], rarest["hosts"], hunt["partial"]]),
+        json!(["rare", ["h1"], 1])
+    );
+    let name = hunt["name"].as_str().unwrap();
+    assert_eq!(rig.run(&["hunt", "show", name, "--hosts", "partial"]), "h1");
+    let rows = rig.run(&["hunt", "export", name, "--fleet", "fleet.json"]);
+    let verify = ["verify", "rows.jsonl", "--fleet", "fleet.json"];
+    fs::write(rig.path("rows.jsonl"), &rows).unwrap();
+    assert!(rig.run(&verify).contains("2 hosts signed"));
+    fs::write(rig.path("rows.jsonl"), rows.replace("\"partial\":true,", "")).unwrap();
+    assert!(rig.refusal(&verify).contains("rejected"));
+}
