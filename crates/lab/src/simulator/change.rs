@@ -147,7 +147,7 @@ impl Shard {
         view: Option<RelayView>,
     ) -> SimNode {
         let (key, now) = (plan.key(node), time(now_ms));
-        let seed = plan.seed.bytes("start", plan.position(node) + ((now_ms as usize) << 24));
+        let seed = plan.chance().bytes("start", plan.position(node) + ((now_ms as usize) << 24));
         match node {
             NodeId::Querier(id) => {
                 SimNode::Querier(Querier::new(id, self.topology.clone(), seed).into())

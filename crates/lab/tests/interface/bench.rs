@@ -60,7 +60,9 @@ fn a_census_or_groups_that_lack_hosts_fail_the_benchmark() {
     let (code, report) = bench(&rig, flags);
     assert_eq!((code, &report["censuses"][0]["right"]), (1, &json!(0)), "{report}");
     assert!(text(&report["census_outcomes"][0]["wrong"]).contains("lacks"), "{report}");
-    assert!(list(&report["outcomes"]).iter().all(|it| it["wrong"].is_string()), "{report}");
+    let answers =
+        Vec::from_iter(list(&report["outcomes"]).iter().filter(|it| it["id"].is_string()));
+    assert!(!answers.is_empty() && answers.iter().all(|it| it["wrong"].is_string()), "{report}");
 }
 
 #[test]
