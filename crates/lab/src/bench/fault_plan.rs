@@ -1,7 +1,7 @@
 //! Faults for a benchmark to run under.
 
 use std::{
-    collections::HashSet,
+    collections::{BTreeSet, HashSet},
     ops::Range,
     thread,
     time::{Duration, Instant},
@@ -17,7 +17,7 @@ use crate::{Fault, Lab, Seed, damage::DamageOptions, judge::Roll, options::share
 pub(super) struct FaultOptions {
     #[command(flatten)]
     damage: DamageOptions,
-    /// Kill the querier that leads the ledger. Implies --failover
+    /// Kill the querier that leads the ledger, and the one that sweeps if that is another. Implies --failover
     #[arg(long)]
     pub kill_querier: bool,
     /// When the faults are injected, as a share of the run. 0 is just before the first question
@@ -46,8 +46,9 @@ impl FaultOptions {
 
         let (mut nodes, mut description) = (names(&damage.killed), damage.describe());
         if self.kill_querier {
-            nodes.push(lab.manifest()?.queriers[lab.leader()?].name.clone());
-            description.push("the leader killed".into());
+            let (queriers, holders) = (lab.manifest()?.queriers, [lab.leader()?, lab.sweeper()?]);
+            nodes.extend(BTreeSet::from(holders).into_iter().map(|it| queriers[it].name.clone()));
+            description.push("the leader and the sweeper killed".into());
         }
         let mut faults = Vec::from_iter((!nodes.is_empty()).then_some(Fault::Kill { nodes }));
         for (mode, relays) in &damage.hostile {

@@ -47,12 +47,12 @@ impl<'a> FaultInjector<'a> {
     /// Stops early if the queriers do not recover, since further faults would then exceed what the
     /// system promises to survive.
     pub fn play_all(&mut self, episodes: &[Episode]) -> Result<()> {
-        for episode in episodes {
+        for (number, episode) in episodes.iter().enumerate() {
             if !episode.skips_recovery && !self.await_recovery()? {
                 break;
             }
             thread::sleep(Duration::from_millis(self.rng.random_range(0..1000)));
-            self.play(episode)?;
+            self.play(episode, number)?;
         }
         Ok(())
     }
@@ -94,10 +94,12 @@ impl<'a> FaultInjector<'a> {
         }
     }
 
-    fn play(&mut self, episode: &Episode) -> Result<()> {
+    fn play(&mut self, episode: &Episode, turn: usize) -> Result<()> {
         let mut order = episode.order.clone();
-        if let Some(leader) = episode.leader_first.then(|| self.lab.leader().ok()).flatten() {
-            order.sort_by_key(|&querier| querier != leader);
+        if episode.leader_first {
+            let mut holders = [self.lab.sweeper().ok(), self.lab.leader().ok()];
+            holders.rotate_left(turn % 2);
+            order.sort_by_key(|&querier| holders.map(|it| it != Some(querier)));
         }
         let order: Vec<_> =
             order.iter().map(|&querier| self.manifest.queriers[querier].name.clone()).collect();

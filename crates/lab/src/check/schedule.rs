@@ -20,7 +20,7 @@ pub struct Episode {
     pub planned_faults: Vec<PlannedFault>,
     /// The queriers in the order in which [`Victims::Queriers`] counts them.
     pub order: Vec<usize>,
-    /// Whether the current leader is moved to the front of `order`.
+    /// Whether the sweeper and the ledger's leader are moved to the front of `order`, each first in turn.
     pub leader_first: bool,
     /// Whether to start while the queriers are still recovering from the last episode.
     pub skips_recovery: bool,

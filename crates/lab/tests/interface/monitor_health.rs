@@ -4,7 +4,7 @@ use serde_json::json;
 
 use crate::late::slow_down;
 use crate::monitors::{
-    Receiver, SECRET, await_check, await_checks, get, infect, leader, put, strike,
+    Receiver, SECRET, await_check, await_checks, get, infect, kill_leader_and_sweeper, put, strike,
 };
 use crate::rig::{Rig, eventually, list, text};
 
@@ -36,10 +36,9 @@ fn a_late_match_fires_a_rare_monitor_although_the_leader_that_asked_has_died() {
     let rig = Rig::with_inventory(&["--loss", "0"]);
     infect(&rig, 1);
     slow_down(&rig, &[0]);
-    let leader = leader(&rig);
     put(&rig, "m", json!({ "where": "infected", "every_s": 604_800 }));
     await_check(&rig, "count", 0);
-    rig.fault(&["kill", &leader]);
+    kill_leader_and_sweeper(&rig);
     eventually("it fires", || get(&rig, "/v1/monitors/m")["state"] == "firing");
 }
 
@@ -130,7 +129,7 @@ fn heartbeats_carry_the_state_under_any_leader_and_fire_nothing_again() {
     };
     eventually("the state is repeated", || beats() >= 2);
     eventually("no call waits", || get(&rig, "/v1/monitors/m")["pending_calls"] == 0);
-    rig.fault(&["kill", &leader(&rig)]);
+    kill_leader_and_sweeper(&rig);
     let before = beats();
     eventually("the next leader repeats it", || beats() >= before + 3);
     assert_eq!(receiver.events(SECRET).iter().filter(|it| *it == "firing").count(), 1);

@@ -115,13 +115,23 @@ pub fn await_checks(rig: &Rig, name: &str, more: usize) {
     eventually("the monitor is checked", || checks() >= enough);
 }
 
-pub fn leader(rig: &Rig) -> String {
-    let mut leader = Value::Null;
-    eventually("there is a leader", || {
-        leader = get(rig, "/v1/status")["leader"].take();
-        leader.is_string()
+fn holder(rig: &Rig, role: &str) -> String {
+    let mut holder = Value::Null;
+    eventually(&format!("there is a {role}"), || {
+        holder = get(rig, "/v1/status")[role].take();
+        holder.is_string()
     });
-    text(&leader).into()
+    text(&holder).into()
+}
+
+/// The sweeper makes the checks, and the ledger's leader calls the webhooks. If they differ, the sweeper
+/// dies too, and starts again so that a majority is left.
+pub fn kill_leader_and_sweeper(rig: &Rig) {
+    let [leader, sweeper] = ["leader", "sweeper"].map(|role| holder(rig, role));
+    rig.fault(&["kill", &leader, &sweeper]);
+    if sweeper != leader {
+        rig.fault(&["start", &sweeper]);
+    }
 }
 
 #[test]
@@ -138,7 +148,7 @@ fn an_outbreak_fires_once_though_two_leaders_die_and_one_is_in_mid_call() {
     // that fires, so no `spread` event is due.
     infect(&rig, 21);
     eventually("the webhook is called", || !receiver.calls(&secret).is_empty());
-    rig.fault(&["kill", &leader(&rig)]);
+    kill_leader_and_sweeper(&rig);
     receiver.reply_with(204);
     eventually("the next leader repeats the call", || receiver.calls(&secret).len() > 1);
     eventually("it is accepted", || get(&rig, "/v1/monitors/outbreak")["pending_calls"] == 0);
@@ -149,7 +159,7 @@ fn an_outbreak_fires_once_though_two_leaders_die_and_one_is_in_mid_call() {
     let is_new_match = |call: &(String, Value)| call.1["type"] == "monitor.changed";
     assert!(calls.iter().all(|call| *call == calls[0] || is_new_match(call)), "{calls:?}");
 
-    rig.fault(&["kill", &leader(&rig)]);
+    kill_leader_and_sweeper(&rig);
     await_checks(&rig, "outbreak", 4);
     assert_eq!(receiver.calls(&secret), calls);
     let metrics = String::from_utf8(rig.client().get("/metrics").unwrap().body).unwrap();
@@ -254,7 +264,7 @@ fn an_alarm_awaits_unheard_switched_off_and_failing_hosts_through_a_restart_and_
     let shown = printed(&rig, &["monitor", "show", "m"]);
     assert!(shown.starts_with("CLEARING") && shown.contains("h63"), "{shown}");
 
-    rig.fault(&["kill", &leader(&rig)]);
+    kill_leader_and_sweeper(&rig);
     await_awaited(&rig, awaited);
     for action in ["kill", "start"] {
         rig.fault(&[action, "q1", "q2", "q3", "q4", "q5"]);
@@ -313,7 +323,7 @@ fn an_owner_can_excuse_hosts_that_died_in_an_alarm_and_one_that_comes_back_fires
     assert_eq!([json!({}), json!({ "hosts": ["h50", "h5O"] }), named].map(excuse), [400, 404, 200]);
     await_awaited(&rig, 50..53);
     printed(&rig, &["monitor", "excuse", "m", "h50", "--store", "s1"]);
-    rig.fault(&["kill", &leader(&rig)]);
+    kill_leader_and_sweeper(&rig);
     await_awaited(&rig, [52]);
     assert_eq!(excuse(json!({ "stores": ["s2"] })), 200);
     let recovered = await_recovery(&rig).pop().unwrap();
