@@ -1,20 +1,25 @@
-"""Evidence of versions 3 and 4, which lists every host's state, and proves a sample of the matches and of the others."""
+"""Evidence of versions 3 to 5, which lists every host's state, and proves a sample of the matches and of the others."""
 
 import zlib
 from math import sqrt
-from typing import Any
 
-from signatures import check_names, cutoff_of, rank, require, unhex
-from silence import lost_and_all, too_silent
+from ..results import Json
+from .encoding import numbers_in, require
+from .fields import check_fields
+from .registry import Members
+from .silence import lost_and_all, too_silent
+from .witnesses import check_names, cutoff_of, ranks_of
 
-SKETCH, COMPLEMENT, LARGEST_BITMAP = 512, 88, 4 << 20
+SKETCH, COMPLEMENT = 512, 88
+NO_UPPER_END = 2**32 - 1
 STATES = ("matched", "failed", "unheard", "away", "switched_off", "not_asked", "dormant")
 GROUP = ("heard", "unheard", "away", "switched_off")
 LISTED_VERDICTS = {"matched": "match", "failed": "error", "lacking": "lacking", None: "no_match"}
 
 
-def result(evidence, members):
+def result(evidence: Json, members: Members) -> Json:
     """The fields of the answer that follow from the evidence."""
+    check_fields(evidence)
     evidence = with_defaults(evidence)
     coverage, witnesses = evidence["coverage"], evidence["witnesses"]
     check_names(witnesses, members)
@@ -25,13 +30,13 @@ def result(evidence, members):
     agents(evidence["hidden_matches"], members)
     agents(evidence["ruled_out"], members)
 
-    ranks = {agent: rank(evidence["rank_key"], agent) for agent in members}
+    ranks = ranks_of(members, evidence["rank_key"])
     below, below_complement = (
         {agent for agent in members if ranks[agent] <= cutoff}
         for cutoff in (cutoff_of(evidence), cutoff_of(evidence, "complement_cutoff"))
     )
     sampled = {}
-    for agent in members:
+    for agent in below_complement | (below & states.keys()):
         verdict = LISTED_VERDICTS.get(states.get(agent))
         if verdict and agent in (below if verdict == "match" else below_complement):
             sampled[agent] = verdict
@@ -45,7 +50,8 @@ def result(evidence, members):
     counts = {
         "count": matched,
         "estimate": scale(matches, members, below),
-        "complement_estimate": scale(sum(it["verdict"] in noes for it in witnesses), members, below_complement) + not_asked,
+        "complement_estimate": scale(sum(it["verdict"] in noes for it in witnesses), members, below_complement)
+        + not_asked,
         "complement": fleet["heard"] - matched - failed + not_asked,
     }
     if fleet["heard"] == 0 and total(fleet) > 0:
@@ -68,16 +74,16 @@ def result(evidence, members):
         answer["certain"] = answer["status"] == "verified" and answer["interval"] == [matched, matched]
         answer |= {name: coverage[name] for name in ("dormant", "unregistered")}
     if coverage["registry_incomplete"]:
-        most = 2**32 - 1 if coverage["open_ended"] else len(members) + coverage["unregistered"]
+        most = NO_UPPER_END if coverage["open_ended"] else len(members) + coverage["unregistered"]
         answer |= {"interval": [matched, most], "exact": False}
         answer.pop("likely_interval", None)
     return answer
 
 
-def with_defaults(evidence: dict[str, Any]) -> dict[str, Any]:
+def with_defaults(evidence: Json) -> Json:
     """A copy that has the fields which evidence leaves out while they are empty."""
     nobody = zlib.compress(b"").hex()
-    coverage = {"dormant": 0, "dormant_in_scope": 0, "unregistered": 0, "registry_incomplete": False}
+    coverage: Json = {"dormant": 0, "dormant_in_scope": 0, "unregistered": 0, "registry_incomplete": False}
     coverage |= {"lacking_in_scope": 0, "lacking_stores": 0, "open_ended": False}
     coverage["direct_path"] = {"heard": 0, "left_out": 0, "was_down": False}
     return {
@@ -88,23 +94,19 @@ def with_defaults(evidence: dict[str, Any]) -> dict[str, Any]:
     }
 
 
-def agents(encoded, members):
+def agents(encoded: str, members: Members) -> set[int]:
     """The agents in a set, all of whom must be members."""
-    stream = zlib.decompressobj()
-    bitmap = stream.decompress(unhex(encoded), LARGEST_BITMAP + 1)
-    require(len(bitmap) <= LARGEST_BITMAP, "a set is too large")
-    require(stream.eof, "a set is cut short")
     found = set()
-    for index, byte in enumerate(bitmap.rstrip(b"\0")):
-        for agent in (8 * index + bit for bit in range(8) if byte >> bit & 1):
-            require(agent in members, "a host is not a member")
-            found.add(agent)
+    for agent in numbers_in(encoded):
+        require(agent in members, "a host is not a member")
+        found.add(agent)
     return found
 
 
-def states_of(evidence, members):
+def states_of(evidence: Json, members: Members) -> dict[int, str]:
     """Rule 5. A member that is left out was heard, and does not match."""
-    states, sizes = {}, {**evidence["coverage"], **evidence["coverage"]["fleet"]}
+    states: dict[int, str] = {}
+    sizes = {**evidence["coverage"], **evidence["coverage"]["fleet"]}
     for state in STATES:
         listed = agents(evidence["hosts"][state], members)
         require(states.keys().isdisjoint(listed), "a host is listed twice")
@@ -118,7 +120,7 @@ def states_of(evidence, members):
     return states | dict.fromkeys(lacking, "lacking")
 
 
-def check_coverage(coverage, registered):
+def check_coverage(coverage: Json, registered: int) -> None:
     """Rule 6."""
     fleet, scope = coverage["fleet"], coverage["scope"]
     others = coverage["not_asked"] + coverage["dormant"]
@@ -131,7 +133,7 @@ def check_coverage(coverage, registered):
     require(coverage["lacking_stores"] <= lacking <= coverage["failed_in_scope"], "too many lack a list")
 
 
-def check_samples(evidence, members, sampled):
+def check_samples(evidence: Json, members: Members, sampled: dict[int, str]) -> None:
     """Rules 7 and 8. `sampled` has the listed verdict of every sampled member."""
     said = [(witness["agent"], witness["verdict"]) for witness in evidence["witnesses"]]
     said += [(agent, "match") for agent in evidence["withheld"]]
@@ -146,11 +148,11 @@ def check_samples(evidence, members, sampled):
     require(len(sampled) - matches >= min(heard - matched, COMPLEMENT), "the complement is not full")
 
 
-def scale(witnesses, members, below):
+def scale(witnesses: int, members: Members, below: set[int]) -> int:
     return int(witnesses * (len(members) / max(len(below), 1)) + 0.5)
 
 
-def status(evidence, registered, matches, sampled_matches):
+def status(evidence: Json, registered: int, matches: int, sampled_matches: int) -> str:
     coverage, tolerance = evidence["coverage"], evidence["tolerance"]
     fleet, scope, ppm = coverage["fleet"], coverage["scope"], tolerance["unheard_ppm"]
     lost, everything = lost_and_all(evidence, matches)
@@ -173,38 +175,38 @@ def status(evidence, registered, matches, sampled_matches):
     return "verified" if evidence["complete"] and not (mostly_failed(evidence) or unproven) else "incomplete"
 
 
-def many_unheard(group, ppm):
+def many_unheard(group: dict[str, int], ppm: int) -> bool:
     unheard = group["unheard"]
     return unheard >= 10 and unheard * 1_000_000 >= 1.5 * ppm * (group["heard"] + unheard)
 
 
-def mostly_failed(evidence):
+def mostly_failed(evidence: Json) -> bool:
     coverage = evidence["coverage"]
     if coverage["lacking_stores"] > 0 or coverage["lacking_in_scope"] * 50 > coverage["scope"]["heard"]:
         return True
     if total(coverage["scope"]):
-        share = coverage["failed_in_scope"] / max(coverage["scope"]["heard"], 1)
+        share: float = coverage["failed_in_scope"] / max(coverage["scope"]["heard"], 1)
     else:
         share = coverage["failed"] / max(coverage["fleet"]["heard"], 1)
     return share >= (0.2 if evidence["reads_indicators"] else 0.75)
 
 
-def extra(coverage, earlier):
+def extra(coverage: Json, earlier: int) -> int:
     """How many more hosts may match than were heard to."""
     scope, dark, failed = coverage["scope"], coverage["in_unheard_stores"], coverage["failed_in_scope"]
     expected = max(absent(scope) - dark, 0) * max(coverage["matched"], 0.5) / max(scope["heard"] - failed, 0.5)
     by_chance = int(expected + 2.1 * sqrt(expected) + 0.5)
     likely = max(by_chance, coverage["possibly_missed"], coverage["probably_hidden"], earlier)
-    return min(likely + dark, absent(scope)) + failed + coverage["dormant_in_scope"] + coverage["unregistered"]
+    return int(min(likely + dark, absent(scope)) + failed + coverage["dormant_in_scope"] + coverage["unregistered"])
 
 
-def silent(group):
+def silent(group: dict[str, int]) -> int:
     return group["unheard"] + group["away"]
 
 
-def absent(group):
+def absent(group: dict[str, int]) -> int:
     return silent(group) + group["switched_off"]
 
 
-def total(group):
+def total(group: dict[str, int]) -> int:
     return absent(group) + group["heard"]

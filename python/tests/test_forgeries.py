@@ -1,5 +1,6 @@
 """A querier that lies can sign what it likes. This verifier and `tallyproof verify` must judge it alike."""
 
+import base64
 import copy
 import json
 import subprocess
@@ -7,11 +8,12 @@ import zlib
 
 from nacl.signing import SigningKey
 
-from ask import ask, call
-from live_fleet import TALLYPROOF, LabTest
-from signatures import Rejected, members_of, rank, signed_text
-from verify import verify
-from version_3 import LARGEST_BITMAP, agents
+from live_fleet import TALLYPROOF, LabTest, ask
+from tallyproof import Rejected, verify
+from tallyproof.verifier.encoding import LARGEST_BITMAP
+from tallyproof.verifier.signatures import signed_text
+from tallyproof.verifier.version_3 import agents
+from tallyproof.verifier.witnesses import members_of, ranks_of
 
 
 def encode(numbers):
@@ -33,7 +35,7 @@ class Forgery:
 
     def __init__(self, evidence, registry):
         self.evidence, self.members = copy.deepcopy(evidence), members_of(evidence, registry)
-        self.coverage = self.evidence["coverage"]
+        self.coverage, self.ranks = self.evidence["coverage"], ranks_of(self.members, evidence["rank_key"])
         self.matches = self.by_rank(agents(evidence["hosts"]["matched"], self.members))
         listed = set().union(*(agents(encoded, self.members) for encoded in evidence["hosts"].values()))
         self.others = self.by_rank(self.members.keys() - listed)
@@ -42,7 +44,7 @@ class Forgery:
         return sorted(numbers, key=self.rank)
 
     def rank(self, agent):
-        return rank(self.evidence["rank_key"], agent)
+        return self.ranks[agent]
 
     def above(self, cutoff, numbers):
         return next(agent for agent in numbers if self.rank(agent) > int(self.evidence[cutoff], 16))
@@ -83,7 +85,9 @@ class Forgery:
 
 
 class ForgeryTest(LabTest):
-    FLAGS = ["--loss", "0"]
+    @classmethod
+    def flags(cls):
+        return [*super().flags(), "--loss", "0"]
 
     @classmethod
     def setUpClass(cls):
@@ -92,16 +96,16 @@ class ForgeryTest(LabTest):
         cls.many, _ = ask_until_all_are_heard("role == 'pos'")
         assert cls.few["count"] < 512 < cls.many["count"]
         cls.key = SigningKey(bytes.fromhex((cls.dir / "fleet/q1/fleet.key").read_text()))
-        (cls.dir / "fleet.json").write_text(json.dumps(call("/v1/fleet")))
+        (cls.dir / "fleet.json").write_text(json.dumps(cls.client.fleet()))
 
     def forge(self, evidence):
         return Forgery(evidence, self.registry)
 
     def sign_and_run_tallyproof(self, evidence):
-        evidence["signature"] = self.key.sign(signed_text(evidence)).signature.hex()
+        evidence["signature"] = self.key.sign(signed_text(evidence, "evidence")).signature.hex()
         (self.dir / "forged.json").write_text(json.dumps(evidence))
         command = [TALLYPROOF, "verify", "forged.json", "--fleet", "fleet.json", "--json"]
-        return subprocess.run(command, cwd=self.dir, capture_output=True, text=True)
+        return subprocess.run(command, cwd=self.dir, capture_output=True, text=True, check=False)
 
     def assert_rejected(self, forgery, reason):
         theirs = self.sign_and_run_tallyproof(forgery.evidence)
@@ -110,7 +114,7 @@ class ForgeryTest(LabTest):
 
     def assert_accepted(self, forgery):
         theirs = self.sign_and_run_tallyproof(forgery.evidence)
-        ours = verify(forgery.evidence, self.registry)
+        ours = verify(forgery.evidence, self.registry).raw
         self.assertEqual(theirs.returncode, 0, theirs.stdout + theirs.stderr)
         self.assertEqual(ours, {name: json.loads(theirs.stdout)[name] for name in ours})
 
@@ -133,13 +137,80 @@ class ForgeryTest(LabTest):
         forgery.lose("dormant", 300)
         forgery.coverage.update(dormant_in_scope=200, unregistered=7)
         self.assert_accepted(forgery)
-        least, most = verify(forgery.evidence, self.registry)["interval"]
+        least, most = verify(forgery.evidence, self.registry).raw["interval"]
         self.assertEqual(most - least, 207)
         forgery.coverage["registry_incomplete"] = True
         self.assert_only_incomplete(forgery)
         forgery.coverage["open_ended"] = True
         self.assert_accepted(forgery)
-        self.assertEqual(verify(forgery.evidence, self.registry)["interval"], [least, 2**32 - 1])
+        self.assertEqual(verify(forgery.evidence, self.registry).raw["interval"], [least, 2**32 - 1])
+
+    def test_an_unknown_extension_is_skipped_and_still_signed(self):
+        forgery = self.forge(self.few)
+        forgery.evidence["extensions"] = {"1": "a_later_obstacle", "77": {"é": [-1, None, {"count": 0}]}}
+        self.assert_accepted(forgery)
+        forgery.evidence["extensions"].pop("77")
+        self.assertRaisesRegex(Rejected, "no querier signed", verify, forgery.evidence, self.registry)
+
+    def test_an_answer_that_shares_its_query_has_another_first_byte_in_its_id(self):
+        forgery = self.forge(self.few)
+        forgery.evidence["id"] = f"{int(self.few['id'][:2], 16) ^ 1:02x}{self.few['id'][2:]}"
+        self.assert_accepted(forgery)
+
+    def test_the_saved_groups_must_agree_with_the_witnesses(self):
+        def repack(evidence, change):
+            data = change(zlib.decompress(base64.b64decode(evidence["groups"]["hosts"])))
+            evidence["groups"]["hosts"] = base64.b64encode(zlib.compress(data)).decode()
+
+        def name(evidence, *values, unnamed=0):
+            evidence["groups"].update(values=list(values), unnamed=unnamed)
+
+        def swap(evidence):
+            repack(evidence, lambda data: bytes(1 - group for group in data))
+
+        def split_a_group(evidence):
+            name(evidence, unnamed=3)
+            repack(evidence, lambda it: bytes(2 if group and at % 2 else group for at, group in enumerate(it)))
+
+        answer, evidence, _ = ask("true", "role == 'pos' ? 'till' : 'else'")
+        self.assertEqual((answer["groups_exact"], answer["unnamed_groups"], len(answer["groups"])), (True, 0, 2))
+        for reason, alter in [
+            ("that it signed", lambda it: name(it, "s:else", "s:tilt")),
+            ("that it signed", swap),
+            ("out of order", lambda it: (name(it, "s:till", "s:else"), swap(it))),
+            ("one value", lambda it: name(it, "s:else", "s:else")),
+            ("one value", split_a_group),
+            ("do not fit", lambda it: repack(it, lambda data: data[1:])),
+            ("too large", lambda it: repack(it, lambda _: bytes(20 << 20))),
+            ("has no host", lambda it: it["groups"].update(unnamed=1)),
+            ("missing", lambda it: it.pop("groups")),
+        ]:
+            with self.subTest(reason):
+                alter((forgery := self.forge(evidence)).evidence)
+                self.assert_rejected(forgery, reason)
+        name((forgery := self.forge(evidence)).evidence, unnamed=2)
+        self.assert_accepted(forgery)
+
+    def test_a_group_of_hosts_that_did_not_sign_may_have_any_value_in_its_one_spelling(self):
+        _, evidence, _ = ask("true", "0")
+
+        def with_value(value):
+            forgery = self.forge(evidence)
+            unsigned = forgery.above("cutoff", forgery.matches)
+            numbers = bytes(agent == unsigned for agent in sorted(forgery.matches))
+            hosts = base64.b64encode(zlib.compress(numbers)).decode()
+            forgery.evidence["groups"].update(values=["n:0", value], hosts=hosts)
+            return forgery
+
+        cut = "é" * 511 + "ab" * 16
+        whole = ["n:1.5", "n:1e+20", "s:", "j:true", 'j:{"a":1,"b":[]}', "g:[", "g:[1,[2]", "f:", "o:"]
+        for value in [*whole, *(prefix + cut for prefix in ("S:", "J:", "G:"))]:
+            with self.subTest(value[:20]):
+                self.assert_accepted(with_value(value))
+        respelt = ["n:1.0", "n:true", "j:1", 'j:"a"', 'j:{"b":1,"a":1}', "j:[ ]", "g:[1.0", "g:{", "f:x", "x:"]
+        for value in [*respelt, "s:" + "x" * 1025, "S:" + cut[1:], "N:" + cut, "S:" + cut.upper()]:
+            with self.subTest(value[:20]):
+                self.assert_rejected(with_value(value), "malformed|lower-case")
 
     def assert_only_incomplete(self, forgery):
         self.assert_rejected(forgery, "result is wrong")
@@ -207,10 +278,12 @@ class ForgeryTest(LabTest):
             self.assert_rejected(forgery, reason)
 
     def test_each_broken_rule_is_rejected_for_its_own_reason(self):
-        stranger, first = len(self.registry["agents"]), self.many["witnesses"][0]["agent"]
+        stranger, first = len(self.registry.fields["agents"]), self.many["witnesses"][0]["agent"]
         too_large = zlib.compress(bytes(LARGEST_BITMAP + 1)).hex()
         for reason, alter in [
-            ("unknown version", lambda it: it.update(version=5)),
+            ("unknown version", lambda it: it.update(version=6)),
+            ("unknown field", lambda it: it.update(overruled=True)),
+            ("unknown field", lambda it: it["coverage"]["scope"].update(asleep=1)),
             ("malformed", lambda it: it.pop("hosts")),
             ("negative", lambda it: it["coverage"].update(probably_hidden=-1)),
             ("lower-case", lambda it: it.update(cutoff="FF" * 8)),

@@ -1,16 +1,20 @@
 """The count and status of evidence whose count was scaled up from its witnesses, unless it was a census."""
 
+from collections.abc import Iterator
 from itertools import chain
 
-from signatures import check_names, cutoff_of, rank, require
-from silence import lost_and_all, too_silent
+from ..results import Json
+from .encoding import require
+from .registry import Members
+from .silence import lost_and_all, too_silent
+from .witnesses import check_names, cutoff_of, ranks_of
 
 HEARD = {"matched": "match", "failed": "error"}
 
 
-def result(evidence, members):
+def result(evidence: Json, members: Members) -> Json:
     cutoff = cutoff_of(evidence)
-    sample = {number for number in members if rank(evidence["rank_key"], number) <= cutoff}
+    sample = {number for number, rank in ranks_of(members, evidence["rank_key"]).items() if rank <= cutoff}
     witnesses, withheld = evidence["witnesses"], evidence["withheld"]
     matches = [witness["agent"] for witness in witnesses if witness["verdict"] == "match"]
     check_names(witnesses, members)
@@ -37,7 +41,7 @@ def result(evidence, members):
     return {"count": count if has_count else None, "status": status(evidence, len(matches), count)}
 
 
-def status(evidence, matches, count):
+def status(evidence: Json, matches: int, count: int) -> str:
     coverage, tolerance = evidence["coverage"], evidence["tolerance"]
     fleet, failed, ppm = coverage["fleet"], coverage["failed"], tolerance["unheard_ppm"]
     registered = sum(fleet.values())
@@ -54,9 +58,10 @@ def status(evidence, matches, count):
     return "verified" if evidence["complete"] and not mostly_failed else "incomplete"
 
 
-def check_census(evidence, members, sample):
+def check_census(evidence: Json, members: Members, sample: set[int]) -> None:
     """The lists rest on the querier's word, but must agree with its totals and every witness."""
-    coverage, states = evidence["coverage"], {}
+    coverage = evidence["coverage"]
+    states: dict[int, str] = {}
     totals = {**coverage, **coverage["fleet"]}
     for state, runs in {**evidence["census"], "unheard": evidence["unheard"]}.items():
         before = len(states)
@@ -72,7 +77,7 @@ def check_census(evidence, members, sample):
     require(agrees and not unproven, "the census does not agree with its witnesses")
 
 
-def agents(runs):
+def agents(runs: list[int]) -> Iterator[int]:
     """The agents in a set, one at a time, since a forged set may name billions."""
     end = 0
     for skipped, included in zip(runs[::2], runs[1::2]):

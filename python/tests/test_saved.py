@@ -2,22 +2,22 @@
 
 import copy
 import json
-import subprocess
-import sys
+import tarfile
 import unittest
 from hashlib import sha512
 from pathlib import Path
-from tempfile import NamedTemporaryFile
-from unittest.mock import patch
+from tempfile import NamedTemporaryFile, TemporaryDirectory
 
 from nacl.bindings import crypto_core_ed25519_add, crypto_scalarmult_ed25519_base_noclamp
 
-from ask import ask, check_groups
-from groups import group_counts
-from signatures import Rejected, signed
-from verify import check_claims, describe, verify
+from live_fleet import TALLYPROOF, run, run_python
+from tallyproof import Registry, Rejected, Uncertain, parse, verify
+from tallyproof.verifier.evidence import check_answer, check_claims
+from tallyproof.verifier.groups import check_groups, group_counts
+from tallyproof.verifier.signatures import signed
 
 SAVED = Path(__file__).parents[2] / "crates/sketch/tests"
+RELEASES = Path(__file__).parents[2] / "crates/tallyproof/tests/releases"
 
 
 def load(name):
@@ -32,10 +32,10 @@ class SavedEvidenceTest(unittest.TestCase):
             ("round-3", "none grouped"),
             ("round-4", "failing off"),
         ]:
-            registry = load(f"{folder}/fleet")["registry"]
+            registry = Registry.read(load(f"{folder}/fleet"))
             for name in names.split():
                 evidence, answer = load(f"{folder}/{name}"), load(f"{folder}/{name}.answer")
-                result = verify(evidence, registry)
+                result = verify(evidence, registry).raw
                 self.assertEqual(result, {name: answer[name] for name in {"count", "status", *result}})
                 if "group_by" in evidence:
                     check_groups(answer["groups"], group_counts(evidence, registry))
@@ -43,10 +43,53 @@ class SavedEvidenceTest(unittest.TestCase):
                 self.assertRaisesRegex(Rejected, "result is wrong", check_claims, evidence, registry)
                 self.assertRaisesRegex(Rejected, "no querier signed", verify, evidence, registry)
 
+    def test_both_verifiers_agree_on_what_each_release_saved(self):
+        versions = set()
+        for release in RELEASES.glob("*.tar.gz"):
+            with tarfile.open(release) as archive, TemporaryDirectory() as directory:
+                read = {it.name: archive.extractfile(it).read() for it in archive if it.isfile()}
+                files = Path(directory, "evidence.json"), Path(directory, "registry.json")
+                files[1].write_bytes(read["registry.json"])
+                registry = Registry.read(parse(read["registry.json"]))
+                for name in (it for it in read if it.endswith(".evidence")):
+                    files[0].write_bytes(read[name])
+                    evidence = parse(read[name])
+                    theirs = json.loads(run(TALLYPROOF, "verify", files[0], "--fleet", files[1], "--json").stdout)
+                    check_answer(theirs, verify(evidence, registry), evidence, registry)
+                    versions.add((evidence["version"], "group_by" in evidence))
+        self.assertLessEqual({(3, True), (4, True), (4, False)}, versions)
+
+    def test_groups_from_before_version_5_check_out_until_a_value_is_altered(self):
+        evidence, registry = load("round-3/grouped"), Registry.read(load("round-3/fleet"))
+        for reason, alter in [
+            ("did not say that", lambda it: it["witnesses"][0].update(value="1")),
+            ("did not say that", lambda it: it.update(group_by="another")),
+            ("out of place", lambda it: it.pop("group_by")),
+        ]:
+            alter(altered := copy.deepcopy(evidence))
+            self.assertRaisesRegex(Rejected, reason, check_claims, altered, registry)
+            self.assertRaisesRegex(Rejected, "no querier signed", verify, altered, registry)
+
+    def test_the_command_rejects_a_file_that_can_be_read_in_two_ways(self):
+        def code(data):
+            with NamedTemporaryFile(buffering=0) as file:
+                file.write(data)
+                return run_python("verify", file.name, "--fleet", SAVED / "round-2/fleet.json").returncode
+
+        text = json.dumps(load("round-2/census"))
+        self.assertEqual(code(text.encode()), 0)
+        for altered in [
+            text.replace("{", '{"count": 0, ', 1).encode(),
+            text.replace('"verdict"', '"verdic\\u0074": "error", "verdict"', 1).encode(),
+            text.replace(": 0,", ": -0,", 1).encode(),
+            text.encode("utf-8-sig"),
+            text.encode("utf-16"),
+        ]:
+            self.assertEqual(code(altered), 1, altered[:40])
+
     def test_version_3_is_not_worded_as_if_failed_or_absent_hosts_said_no(self):
         def words(name):
-            registry = load(name.split("/")[0] + "/fleet")["registry"]
-            return describe(verify(load(name), registry), registry).splitlines()[:-1]
+            return str(verify(load(name), load(name.split("/")[0] + "/fleet"))).splitlines()[:-1]
 
         self.assertEqual(
             words("round-4/failing"),
@@ -58,15 +101,23 @@ class SavedEvidenceTest(unittest.TestCase):
         )
         self.assertEqual(words("round-3/none")[0], "verified: no match among the hosts that could answer")
 
-    def test_a_querier_that_gives_no_likely_interval_can_still_be_asked(self):
-        evidence = {"id": "1", "where": "true"}
-        answer = {"id": "1", "saved": True, "interval": [2, 2]}
-        shown = {"interval": [2, 2], "likely_interval": [2, 2]}
-        with patch("ask.call", side_effect=[answer, evidence, {"registry": {}}]), patch("ask.verify", return_value=shown):
-            self.assertEqual(ask("true")[0], answer)
+    def test_an_answer_that_has_no_likely_interval_still_checks_out(self):
+        evidence, answer = load("round-4/failing"), load("round-4/failing.answer")
+        registry = Registry.read(load("round-4/fleet"))
+        checked = verify(evidence, registry)
+        self.assertEqual(answer.pop("likely_interval"), checked.raw["likely_interval"])
+        check_answer(answer, checked, evidence, registry)
+        for change in [{"count": 0}, {"interval": [5, 5]}, {"where": "true"}, {"since_s": 60}, {"id": "00" * 16}]:
+            self.assertRaises(Rejected, check_answer, answer | change, checked, evidence, registry)
+
+    def test_an_old_zero_that_left_hosts_out_is_not_clean(self):
+        for folder, name in [("round-3", "none"), ("round-4", "off")]:
+            checked = verify(load(f"{folder}/{name}"), load(f"{folder}/fleet"))
+            self.assertEqual((checked.status, checked.raw["count"], checked.is_clean), ("verified", 0, False))
+            self.assertRaises(Uncertain, bool, checked.count)
 
     def test_each_alteration_of_version_2_is_rejected_for_its_own_reason(self):
-        evidence, registry = load("round-2/census"), load("round-2/fleet")["registry"]
+        evidence, registry = load("round-2/census"), Registry.read(load("round-2/fleet"))
         census, coverage = evidence["census"], evidence["coverage"]
         swapped = {
             "census": {**census, "matched": census["failed"], "failed": census["matched"]},
@@ -90,37 +141,17 @@ class SavedEvidenceTest(unittest.TestCase):
         self.assertRaisesRegex(Rejected, "no querier signed", verify, {**evidence, "asked_at": "yesterday"}, registry)
 
     def test_the_command_accepts_only_the_fleet_key_that_it_is_given(self):
-        def run(fleet):
+        def check(fleet):
             files = [SAVED / "round-2/census.json", "--fleet", SAVED / "round-2/fleet.json"]
             key = load(f"{fleet}/fleet")["registry"]["fleet_key"]
-            command = [sys.executable, Path(__file__).with_name("verify.py"), *files, "--fleet-key", key]
-            done = subprocess.run(command, capture_output=True, text=True)
+            done = run_python("verify", *files, "--fleet-key", key)
             return done.returncode, (done.stdout + done.stderr).splitlines()[0]
 
-        self.assertEqual(run("round-2"), (0, "verified: about 25 of the hosts that were heard match"))
-        self.assertEqual(run("round-1"), (1, "rejected: the registry is of another fleet"))
-
-    def test_the_command_rejects_a_file_that_can_be_read_in_two_ways(self) -> None:
-        def code(data: bytes) -> int:
-            with NamedTemporaryFile(buffering=0) as file:
-                file.write(data)
-                command = [sys.executable, str(Path(__file__).with_name("verify.py")), file.name]
-                fleet = ["--fleet", str(SAVED / "round-2/fleet.json")]
-                return subprocess.run(command + fleet, capture_output=True, check=False).returncode
-
-        text = json.dumps(load("round-2/census"))
-        self.assertEqual(code(text.encode()), 0)
-        for altered in [
-            text.replace("{", '{"count": 0, ', 1).encode(),
-            text.replace('"verdict"', '"verdic\\u0074": "error", "verdict"', 1).encode(),
-            text.replace(": 0,", ": -0,", 1).encode(),
-            text.encode("utf-8-sig"),
-            text.encode("utf-16"),
-        ]:
-            self.assertEqual(code(altered), 1, altered[:40])
+        self.assertEqual(check("round-2"), (0, "verified: about 25 of the hosts that were heard match"))
+        self.assertEqual(check("round-1"), (1, "rejected: the registry is of another fleet"))
 
     def test_a_file_that_nobody_signed_is_rejected_before_it_can_cost_anything(self):
-        evidence, registry = load("round-2/census"), load("round-2/fleet")["registry"]
+        evidence, registry = load("round-2/census"), Registry.read(load("round-2/fleet"))
         evidence["coverage"]["scope"].update(heard=3_600_000, unheard=400_000)
         self.assertRaisesRegex(Rejected, "no querier signed", verify, evidence, registry)
         for _ in range(5000):

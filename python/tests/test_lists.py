@@ -3,10 +3,9 @@
 import copy
 import subprocess
 
-from ask import ask
-from live_fleet import TALLYPROOF, LabTest
-from signatures import Rejected
-from verify import check_claims
+from live_fleet import TALLYPROOF, LabTest, ask
+from tallyproof import Rejected
+from tallyproof.verifier.evidence import check_claims
 
 QUESTION = "role in lists.roles"
 

@@ -1,29 +1,23 @@
-"""Runs the example against a small live fleet. `ask` compares every answer with its evidence."""
+"""Checks the evidence of a small live fleet. `ask` compares every answer with its evidence."""
 
 import copy
 import json
 import subprocess
-import sys
-from pathlib import Path
 
-from ask import ask, call
-from live_fleet import LAB, TALLYPROOF, LabTest
-from signatures import Rejected
-from verify import check_claims, verify
+from live_fleet import TALLYPROOF, LabTest, ask, run_python
+from tallyproof import Rejected, verify
+from tallyproof.verifier.evidence import check_claims
+from tallyproof.verifier.registry import Whole
 
 
-class ExampleTest(LabTest):
-    def fault(self, *words):
-        command = [LAB, "fault", "--dir", self.dir]
-        self.addCleanup(subprocess.run, [*command, "heal"], check=True)
-        subprocess.run([*command, *words], check=True)
-
+class EvidenceTest(LabTest):
     def test_the_command_prints_a_count_that_it_checked_under_the_given_fleet_key(self):
-        script = Path(__file__).with_name("ask.py")
-        command = [sys.executable, script, "true", "--fleet-key"]
-        output = subprocess.check_output([*command, call("/v1/fleet")["registry"]["fleet_key"]], text=True)
-        self.assertRegex(output, r"^verified: (\d+ hosts match|at least \d+ hosts match, and up to \d+ may)\n\d+ witnesses alone give an estimate of \d+")
-        refused = subprocess.run([*command, "00" * 32], capture_output=True, text=True)
+        key = self.client.fleet()["registry"]["fleet_key"]
+        done, refused = (run_python("ask", "true", "--fleet-key", it) for it in (key, "00" * 32))
+        self.assertEqual(done.returncode, 0, done.stderr)
+        floor = r"At least [\d,]+ hosts match.*\nNot in the count: .*\nInterval: [\d,]+ to 2,000"
+        self.assertRegex(done.stdout, rf"^VERIFIED  (2,000 hosts match\n|{floor})")
+        self.assertRegex(done.stdout, rf"\nValid evidence for \w+\nFleet key: {key}\n$")
         self.assertEqual((refused.returncode, refused.stderr), (1, "rejected: the registry is of another fleet\n"))
 
     def test_exact_sampled_and_failing_questions_all_check_out(self):
@@ -34,7 +28,7 @@ class ExampleTest(LabTest):
         self.assertEqual((failing["complement"], failing["complement_estimate"]), (0, 0))
 
     def test_a_question_about_a_host_that_is_switched_off_is_incomplete_for_both_verifiers(self):
-        registry = call("/v1/fleet")["registry"]
+        registry = self.client.fleet()["registry"]
         agent = registry["agents"][-1]
         host = {"host": agent["host"], "store": registry["stores"][agent["store"]]["name"], "region": agent["region"]}
         (self.dir / "off.jsonl").write_text(json.dumps({**host, "facts": {}}))
@@ -47,7 +41,7 @@ class ExampleTest(LabTest):
             _, evidence, registry = ask("role != 'camera'", group_by)
         self.assertTrue(ask("true", "store")[0]["groups_exact"])
         for reason, alter in [
-            ("did not say that", lambda it: it["witnesses"][0].update(value="1")),
+            ("did not say that", lambda it: it["witnesses"][0].update(fingerprint="01" * 8)),
             ("did not say that", lambda it: it.update(group_by="patch")),
             ("out of place", lambda it: it.pop("group_by")),
         ]:
@@ -55,6 +49,11 @@ class ExampleTest(LabTest):
             alter(altered)
             self.assertRaisesRegex(Rejected, reason, check_claims, altered, registry)
             self.assertRaisesRegex(Rejected, "no querier signed", verify, altered, registry)
+
+    def test_values_that_are_cut_check_out_and_are_counted_apart(self):
+        long = "[1,1,1,1,1,1,1,1,1,1,1].map(n, '" + "x" * 100 + "') + [role == 'pos']"
+        groups = ask("true", long)[0]["groups"]
+        self.assertEqual([group["cut"] for group in groups], [True, True])
 
     def test_dark_stores_make_both_verifiers_say_suspect(self):
         self.fault("offline", *(store["name"] for store in self.lab["stores"][::2]))
@@ -72,9 +71,13 @@ class ExampleTest(LabTest):
         _, before, _ = ask("role == 'server'")
         subprocess.run([TALLYPROOF, "keys", "rotate"], check=True)
         _, after, registry = ask("role == 'server'")
+        first, later = registry.fleet_keys(registry.version)
         for evidence in (before, after):
-            self.assertEqual(verify(evidence, registry, registry["fleet_key"])["count"], evidence["count"])
-        unrotated = {**registry, "rotations": []}
+            checked = verify(evidence, registry, first)
+            self.assertEqual((checked.raw["count"], checked.is_signer_retired), (evidence["count"], evidence is before))
+        self.assertEqual(verify(after, registry, later).fleet_key, later)
+        self.assertRaisesRegex(Rejected, "retired key", verify, before, registry, later)
+        unrotated = Whole({**registry.fields, "rotations": []})
         self.assertRaisesRegex(Rejected, "no querier signed", verify, after, unrotated)
-        registry["rotations"][0]["key"] = registry["agents"][0]["key"]
+        registry.fields["rotations"][0]["key"] = registry.key(0)
         self.assertRaisesRegex(Rejected, "not endorsed", verify, after, registry)
