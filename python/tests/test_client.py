@@ -149,7 +149,9 @@ class ClientTest(LabTest):
         rows, fleet = msgspec.to_builtins(list(hunt.rows())), self.client.fleet()
         self.assertEqual(len(verify_rows(rows, fleet).signed), 2)
         for row in rows:
-            self.assertRaisesRegex(Rejected, "did not sign", verify_rows, [row | {"partial": "partial" not in row}], fleet)
+            self.assertRaisesRegex(
+                Rejected, "did not sign", verify_rows, [row | {"partial": "partial" not in row}], fleet
+            )
 
     def test_a_change_whose_reply_is_lost_does_not_undo_a_later_one(self):
         send, lost = Transport.send, []
