@@ -354,9 +354,13 @@ async fn a_call_outlasts_a_freeze_that_deposes_the_leader() {
     let mut call =
         std::pin::pin!(cluster.at(follower).call_peer(leader, "?".into(), long_deadline()));
     let mut seen = cluster.at(follower).watch_leader();
+    let frozen = async {
+        seen.wait_for(|now| now.is_some_and(|id| id != leader)).await.unwrap();
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    };
     tokio::select! {
         reply = &mut call => panic!("it ended before the thaw: {reply:?}"),
-        _ = seen.wait_for(|now| now.is_some_and(|id| id != leader)) => thaw.send(()).unwrap(),
+        () = frozen => thaw.send(()).unwrap(),
     }
     assert_eq!(call.await, Ok("?".into()));
 }

@@ -351,7 +351,8 @@ fn a_link_that_is_too_narrow_for_the_load_shows_as_lost_pings() {
                 + Duration::from_micros(8 * sent.datagram.bytes.len() as u64 / mbit_s);
             Some(ms(wait.as_millis() as u64))
         });
-        let worst = [(); 3].map(|()| reach_under_load(&mut world).loss_percent).into_iter().max();
+        let worst =
+            [(); 3].map(|()| reach_under_load(&mut world).loss_percent).into_iter().skip(1).max();
         let answers = world.replies.values().flatten().count();
         assert!(worst > Some(50) || answers > 50, "{answers} answers, and {worst:?}% lost");
     }
