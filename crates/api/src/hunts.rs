@@ -136,8 +136,12 @@ pub struct Hunt {
     pub partial: u64,
     /// How many of `not_matched` may match after all: they may have a copy, or had only just started.
     pub unsure: u64,
-    /// How many hosts matched, and have since said no or left the fleet.
+    /// How many hosts matched, and have since said no.
     pub cleared: u64,
+    /// The matches, with those that have since said no or left the fleet.
+    pub ever_matched: u64,
+    /// How many machines had called that the registry lacked. They are not asked, and may match.
+    pub unregistered: u64,
     /// How many of the matches are signed by their hosts.
     pub signed: u64,
     /// Every host answers from these versions.
@@ -229,7 +233,7 @@ pub enum HuntedState {
     WithoutValue,
     /// The matches that know only part of their list
     Partial,
-    /// The hosts that matched, and no longer do
+    /// The hosts that matched, and have since said no
     Cleared,
 }
 

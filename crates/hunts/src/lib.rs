@@ -30,4 +30,4 @@ pub use row::{Proof, Row};
 pub use summons::{Caller, Summons};
 pub use terms::{ALL_FACTS, HuntId, MAX_VALUE_BYTES, Tags, Terms};
 pub use texts::Texts;
-pub use value::{Sent, Shape};
+pub use value::{AND_MORE, Sent, Shape};

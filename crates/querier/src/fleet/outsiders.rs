@@ -54,7 +54,7 @@ pub struct Known {
     /// Those that have called, which some of `expired` may be.
     pub turned_away: Arc<Vec<Applicant>>,
     /// Whether the ledger may have forgotten any number of others.
-    may_lack_more: bool,
+    pub may_lack_more: bool,
     was_restored: bool,
     /// When it was last restored or rolled back, in Unix seconds, or 0.
     restored_at_s: i64,
@@ -262,17 +262,13 @@ impl Known {
         }
         let [question, group_by] = [Some(&prompt.expression), prompt.options.group_by.as_ref()]
             .map(|text| Question::compile(text?).ok());
-        let labels = |id| {
-            let AgentEntry { host, store, region, .. } = entry(id);
-            [host.as_str(), &registry.stores[store.index()].name, region]
-        };
         // A host that has moved since was asked under its old labels.
         let was_asked = |new: AgentId| {
             let mut own = fleet.agents_with_key(registry, &entry(new).key).into_iter();
             own.find(|&it| entry(it).counts_in(version)).is_some_and(|old| {
                 let differs = |question: &Option<Question>| {
-                    let mut changed =
-                        (0..Host::LABELS.len()).filter(|&at| labels(old)[at] != labels(new)[at]);
+                    let mut changed = (0..Host::LABELS.len())
+                        .filter(|&at| self.labels(old)[at] != self.labels(new)[at]);
                     changed.any(|at| {
                         question.as_ref().is_some_and(|it| it.reads_label(Host::LABELS[at]))
                     })
@@ -280,14 +276,26 @@ impl Known {
                 !differs(&group_by) && (!differs(&question) || swept.allows_for(old))
             })
         };
+        let entries = self.in_scope(entries, question.as_ref()).into_iter();
+        forgotten.chain(entries.filter(|&id| !was_asked(id)).map(|id| entry(id).key)).collect()
+    }
+
+    /// The hosts that have expired, and that their labels do not rule out.
+    pub fn expired_in_scope(&self, question: Option<&Question>) -> Vec<AgentId> {
+        self.in_scope(self.expired.to_vec(), question)
+    }
+
+    fn in_scope(&self, mut entries: Vec<AgentId>, question: Option<&Question>) -> Vec<AgentId> {
         let mut steps = SCOPE_STEPS;
         entries.retain(|&id| {
-            question
-                .as_ref()
-                .is_none_or(|it| it.prospect(labels(id), &mut steps) != Prospect::RuledOut)
-                && !was_asked(id)
+            question.is_none_or(|it| it.prospect(self.labels(id), &mut steps) != Prospect::RuledOut)
         });
-        forgotten.chain(entries.into_iter().map(|id| entry(id).key)).collect()
+        entries
+    }
+
+    fn labels(&self, id: AgentId) -> [&str; 3] {
+        let AgentEntry { host, store, region, .. } = &self.registry.agents[id.index()];
+        [host, &self.registry.stores[store.index()].name, region]
     }
 
     pub fn warning(&self) -> Option<String> {

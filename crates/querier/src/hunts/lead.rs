@@ -43,7 +43,7 @@ const ADDRESSES_AT_ONCE: usize = 16_384;
 /// A webhook that keeps failing is given up this long after its hunt has closed.
 const TELL_FOR_S: i64 = 86_400;
 
-const LEFT: &str = "the host was revoked, or was enrolled again, before its last answer";
+const LEFT: &str = "the host expired, was revoked or was enrolled again before its last answer";
 
 pub struct Lead {
     pub shelf: Arc<Shelf>,

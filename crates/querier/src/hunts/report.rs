@@ -95,6 +95,7 @@ pub fn describe(
     let [partial, cleared] =
         [HuntedState::Partial, HuntedState::Cleared].map(|it| hosts_in(&results, it).len());
     let (doubted, unsettled) = (doubted & &results.not_matched, results.unsettled.clone());
+    let ever_matched = results.ever_matched.len();
     let days = days(&results, hunt.closed.as_ref().map_or(now_s(ledger), |it| it.at.as_second()));
     drop(results);
 
@@ -110,7 +111,7 @@ pub fn describe(
         tables::get(ledger, tables::HUNT_WEBHOOKS, &hunt.id().to_string())?.unwrap_or_default();
 
     let mut warnings = hunt.warnings.clone();
-    let HuntCounts { matched, failed, .. } = summary.counts;
+    let HuntCounts { failed, .. } = summary.counts;
     if overdue > 0 {
         warnings.push(format!(
             "The hunt has waited over {ANSWERS_WITHIN_S} s for {} that should be running, and may match.",
@@ -149,7 +150,7 @@ pub fn describe(
     if let Some(error) = error {
         warnings.push(format!(
             "{} of the matches are undelivered: {error}.",
-            number((matched + cleared).saturating_sub(told))
+            number(ever_matched.saturating_sub(told))
         ));
     }
     let pending_why =
@@ -165,6 +166,8 @@ pub fn describe(
         partial,
         unsure: (doubted | hasty).len(),
         cleared,
+        ever_matched,
+        unregistered: hunt.unregistered,
         signed,
         lists: hunt.terms.lists.clone(),
         progress,
@@ -185,7 +188,7 @@ pub fn hosts_in(results: &Results, state: HuntedState) -> Hosts {
             Hosts::from_iter(results.without_value.values().flatten()) & &results.matched
         }
         HuntedState::Partial => &results.partial & &results.matched,
-        HuntedState::Cleared => &results.ever_matched - &results.matched,
+        HuntedState::Cleared => &results.ever_matched & &results.not_matched,
     }
 }
 

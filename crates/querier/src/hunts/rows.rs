@@ -21,7 +21,7 @@ use crate::refusal::Refusal;
 pub struct WhichRows {
     /// Only the matches that have this element, given as JSON.
     pub value: Option<String>,
-    /// Leave out this many of the first matches, also counting those that are cleared.
+    /// Leave out this many of the first matches, also counting those that have ended.
     pub after: Option<u64>,
     /// Look at no more matches than this. Without it, at all.
     pub limit: Option<u64>,

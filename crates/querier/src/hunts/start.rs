@@ -22,7 +22,6 @@ use crate::access::sensitive;
 use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
 use crate::fleet::presence::hosts::Snapshot;
-use crate::fleet::restore::mark::Mark;
 use crate::lists::{self, Pinned};
 use crate::monitors::destination::{Webhook, check_headers, check_secret, check_url, new_secret};
 use crate::overlay::Overlay;
@@ -35,7 +34,7 @@ const MAX_OPEN: usize = 256;
 const MAX_OPEN_PER_ANALYST: usize = 128;
 const MAX_HOSTS_FOR_ALL_FACTS: u64 = 10;
 /// How long to wait for the newest hosts to be in force.
-const NEWEST_WITHIN: Duration = Duration::from_secs(1);
+const NEWEST_WITHIN: Duration = Duration::from_secs(4);
 
 pub enum Started {
     Now(Box<Hunt>),
@@ -64,14 +63,15 @@ pub async fn start(
         return Err(Refusal::not_ready(status.reason));
     }
     // A hunt's hosts are fixed at its start, so it would close without those that come back later.
-    if Mark::read(ledger)?.is_some() {
-        return Err(Refusal::unavailable(
-            "a restore is unfinished, so the hunt could lack hosts: see `tallyproof restore status`",
-        ));
+    let outsiders = outsiders.refresh().await?;
+    if outsiders.may_lack_more {
+        let reason = "the registry may lack hosts: see `tallyproof restore status`";
+        return Err(Refusal::unavailable(reason));
     }
-    warnings.extend(outsiders.refresh().await?.warning());
+    warnings.extend(outsiders.warning());
     let newest = async { fleet.await_in_force(fleet.current().await.version).await };
-    timeout(NEWEST_WITHIN, newest).await.ok();
+    let too_new = |_| Refusal::unavailable("the newest hosts are not in force yet: try again");
+    timeout(NEWEST_WITHIN, newest).await.map_err(too_new)?;
     let mut prompt = Prompt::new(&terms.expression, <_>::default());
     prompt.options.lists.clone_from(&terms.lists);
     let lists = lists::for_sweep(ledger, &prompt).await.ok_or_else(lists_are_changing)?;
@@ -88,6 +88,7 @@ pub async fn start(
         webhook,
         url: format!("{console_url}/#/hunts?name={name}"),
         warnings,
+        unregistered: outsiders.turned_away().len() as u64,
         closed: None,
         final_counts: None,
         revision: None,
@@ -96,7 +97,10 @@ pub async fn start(
     let fleet = FleetNow { registry: fleet.current().await, snapshot };
     let change = run_blocking(move || {
         check_room(&own, &definition.started_by, role)?;
-        let hosts = Hosts::from_iter(scope.agents().map(|it| it.0));
+        // These are never asked, so they count as failed.
+        let question = Question::compile(&definition.terms.expression).ok();
+        let expired = outsiders.expired_in_scope(question.as_ref());
+        let hosts = Hosts::from_iter(scope.agents().chain(expired).map(|it| it.0));
         definition.tags = definition.terms.tags(&definitions(&own, &definition.terms)?);
         check_size(&definition, &hosts)?;
         let (Definition { name, terms, started_by, .. }, id) =

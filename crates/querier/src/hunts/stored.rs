@@ -25,8 +25,10 @@ pub struct Definition {
     pub webhook: Option<Webhook>,
     /// Its page in the console, so that a call to the webhook is the same whichever querier makes it.
     pub url: String,
-    /// About its texts.
+    /// From its start.
     pub warnings: Vec<String>,
+    /// How many machines had been turned away when it started.
+    pub unregistered: u64,
     /// A batch is saved only if the row is as it was while this was `None`.
     pub closed: Option<Closing>,
     /// Set soon after it closes, so that a list of hunts need not read their batches.

@@ -261,6 +261,7 @@ fn a_hunt_until_no_lists_the_hosts_that_are_left_to_fix_whichever_querier_leads(
     rig.run(&["host", "revoke", "h2"]);
     let hunt = await_field(&rig, "patch", "state", "closed");
     assert_eq!(json!([hunt["matched"], hunt["not_matched"], hunt["failed"]]), json!([0, 2, 1]));
+    assert_eq!(json!([hunt["cleared"], hunt["ever_matched"]]), json!([2, 3]));
 }
 
 #[test]
@@ -300,4 +301,12 @@ fn a_stack_has_what_a_host_knows_of_its_list_and_the_host_signs_that_it_is_parti
     assert!(rig.run(&verify).contains("2 hosts signed"));
     fs::write(rig.path("rows.jsonl"), rows.replace("\"partial\":true,", "")).unwrap();
     assert!(rig.refusal(&verify).contains("rejected"));
+}
+
+#[test]
+fn a_hunt_has_a_host_that_enrolled_just_before_it() {
+    let rig = Rig::start(3, 1, 1);
+    rig.run(&["enrol", "agent", "--host", "new", "--store", "s0", "--dir", "new"]);
+    let hunt: Value = rig.run(&["hunt", "start", "all", "true", "--json"]).parse().unwrap();
+    assert_eq!(hunt["pending"], 2);
 }

@@ -96,10 +96,7 @@ fn findings(
 ) -> Result<Findings, Refusal> {
     let paging = Paging { order: Some(Order::Rarest), ..Paging::default() };
     let HuntValues { values, total, .. } = report::values(&loaded.results(), paging, registry);
-    let counted = WhichRows {
-        limit: Some(hunt.summary.counts.matched + hunt.cleared),
-        ..WhichRows::default()
-    };
+    let counted = WhichRows { limit: Some(hunt.ever_matched), ..WhichRows::default() };
     let mut matches = Matches::new(ledger.clone(), Arc::clone(loaded), &counted)?;
     let mut signed = Vec::new();
     while (signed.len() as u64) < hunt.signed

@@ -42,7 +42,7 @@ pub fn export(
         .filter(|it| ["csv", "jsonl"].contains(it))
         .context("end the file's name in .csv or .jsonl")?;
     let hunt: Hunt = client.get(route)?.success()?.json()?;
-    let matched = (hunt.summary.counts.matched + hunt.cleared) as usize;
+    let matched = hunt.ever_matched as usize;
     let write = |to: &mut dyn Write| {
         (0..matched.max(1)).step_by(ROWS_AT_ONCE).try_for_each(|after| {
             let limit = ROWS_AT_ONCE.min(matched - after);
