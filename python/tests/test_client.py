@@ -6,13 +6,25 @@ import os
 import secrets
 import time
 from datetime import timedelta
+from pathlib import Path
 from unittest.mock import patch
 
 import msgspec
 from nacl.signing import SigningKey
 
 from live_fleet import TALLYPROOF, LabTest, run, run_python, until
-from tallyproof import Client, ConfigError, Outcome, Refused, Registry, Rejected, Uncertain, verify, verify_rows
+from tallyproof import (
+    Client,
+    ConfigError,
+    Outcome,
+    Refused,
+    Registry,
+    Rejected,
+    Unavailable,
+    Uncertain,
+    verify,
+    verify_rows,
+)
 from tallyproof.transport import Reply, Transport
 from tallyproof.verifier.registry import Whole
 from tallyproof.verifier.signatures import signed_text
@@ -275,7 +287,7 @@ class ClientTest(LabTest):
 
     def test_a_list_goes_from_an_advisory_to_a_hunt(self):
         feed = self.client.read_feed("203.0.113[.]7\nsetup.exe\n198.51.100.0/24\n")
-        self.assertIn("setup.exe", feed.remarks[0])
+        self.assertIn("setup.exe", " ".join(feed.remarks))
         (found,) = feed.lists
         for _ in range(2):
             published = self.client.publish_list("c2", found.kind, iter(found.entries))
@@ -345,8 +357,13 @@ class ClientTest(LabTest):
             with Client() as client:
                 self.assertEqual(until(lambda call=call: call(client), lambda _: True), expected)
 
-    def test_without_a_majority_a_zero_is_unsaved_and_not_clean(self):
+    def test_without_a_majority_a_question_is_refused_or_its_zero_is_not_clean(self):
         self.fault("pause", "q3", "q4", "q5", undo=("resume", "q3", "q4", "q5"))
+        with self.assertRaises(Unavailable) as refusal:
+            self.client.ask("n < 0")
+        self.assertIn(refusal.exception.code, ("leader_lost", "no_majority"))
+        for querier in self.lab["queriers"][:2]:
+            Path(querier["data_dir"], "others-are-down").touch()
         answer = until(lambda: self.client.ask("n < 0", group_by="n"), lambda it: it.raw["count"] == 0)
         assert_cannot_be_read_as_clean(
             answer, answer.hosts(), answer.hosts("failed"), answer.groups(), answer.hosts_with(1)

@@ -23,7 +23,7 @@ MOST_UNHEARD_PERCENT = 2
 
 
 class Hunt(Result):
-    """A hunt as it stood when it was fetched. Its `count` allows that every failed, pending or unsure host matches."""
+    """A hunt as it stood when it was fetched. Its `count` allows that every host without a sure no matches."""
 
     def __init__(self, transport: Transport, reply: Reply) -> None:
         self._transport = transport
@@ -102,7 +102,7 @@ class Hunt(Result):
         """Each match that `count` has, with its whole value. `verify_rows` checks the first 512, which are signed."""
         rows: list[Row] = []
         matched = self.count.at_least
-        end = matched + self.cleared  # A cleared host keeps its position, and has no row.
+        end = self.raw["ever_matched"]  # A cleared host keeps its position, and has no row.
         for after in range(0, end, PAGE):
             path = route("hunts", self.name, "rows", after=after, limit=min(PAGE, end - after))
             rows += self._transport.get(path).read_lines(Row)
@@ -119,7 +119,7 @@ class Hunt(Result):
         return f"<Hunt {self.name}: {harmless(self.headline)}>"
 
     def _count(self) -> Count:
-        matched, unknown = self.raw["matched"], self.failed + self.pending + self.unsure
+        matched, unknown = self.raw["matched"], self.failed + self.pending + self.unsure + self.raw["unregistered"]
         if not matched + self.not_matched + unknown:
             return Count(0, None, NO_HOST_IN_SCOPE)
         doubt = " ".join([self.headline, *self.warnings])
