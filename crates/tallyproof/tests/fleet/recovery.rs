@@ -164,7 +164,7 @@ fn without_keepsakes_only_an_unlocked_token_gets_in_and_nothing_is_verified_unti
     assert_eq!(rig.ask("true").1["interval"][1], u32::MAX);
     let said = rig.command(&["ask", "true", "--by", "store"]).output().unwrap().stdout;
     let said = String::from_utf8(said).unwrap();
-    assert!(said.contains("no upper bound") && !said.contains("4,294"), "{said}");
+    assert!(said.contains("1 or more") && !said.contains("4,294"), "{said}");
     let hunt =
         rig.client.put("/v1/hunts/early", &json!({ "where": QUESTION, "for_s": 60 })).unwrap();
     assert!(hunt.status == 503 && String::from_utf8(hunt.body).unwrap().contains("may lack hosts"));
