@@ -39,6 +39,7 @@ The tests in `late.rs`, `progress.rs` and `own_trouble.rs` find the sweeper in t
 - In the scoreboard, killing the sweeper no longer skips the wait for a successor. So `fleet/`'s scene of a new sweeper is harder than it was.
 - `check` verifies evidence that names a newer registry at the end of its run, since the queriers now make versions by themselves.
 
-## No longer expected to fail
+## Known bugs
 
-- `witnesses_outlast_bursts_on_the_only_honest_route`
+- `a_store_of_thousands_on_dsl_is_swamped_in_no_term` now passes in all its 32 terms, and is no longer expected to fail. Its twin with the direct path open still is.
+- `witnesses_outlast_bursts_on_the_only_honest_route` came to pass on its own draw, and failed on 6 of 19 others. It now demands 40 draws, and is still expected to fail.

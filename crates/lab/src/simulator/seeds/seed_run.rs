@@ -44,12 +44,14 @@ struct SeedRun<'w, 'p> {
     verbose: bool,
 }
 
-pub fn tell(seed: Seed, profile: &ProfileOptions, verbose: bool) -> Result<Tally> {
-    let plan =
-        draw_fleet(seed, profile.resolve(seed).unwrap_or_else(|| Uneven::draw(seed)), verbose)
-            .with_options(profile);
-    World::run(&plan, 1, |world| {
-        let (rng, tally) = (seed.rng("story", 0), Tally { seeds: 1, ..Tally::default() });
+pub fn fleet_of(seed: Seed, profile: &ProfileOptions, verbose: bool) -> FleetSpec {
+    draw_fleet(seed, profile.resolve(seed).unwrap_or_else(|| Uneven::draw(seed)), verbose)
+        .with_options(profile)
+}
+
+pub fn tell(plan: &FleetSpec, verbose: bool) -> Result<Tally> {
+    World::run(plan, 1, |world| {
+        let (rng, tally) = (plan.seed.rng("story", 0), Tally { seeds: 1, ..Tally::default() });
         let (faults, open, last_question, last_witnesses, old_sweeps) = Default::default();
         let mut seed_run = SeedRun {
             world,
