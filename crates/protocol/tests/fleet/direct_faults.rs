@@ -221,6 +221,34 @@ fn matches_that_are_hidden_while_the_path_is_flooded_are_listed_with_a_warning()
     }
 }
 
+/// A neighbour's reply gets through, so no answer would warn of the flood.
+#[test]
+fn a_hidden_host_is_counted_though_a_flood_takes_its_first_fifteen_datagrams() {
+    let mut world = lossless_fleet(21);
+    hide(&mut world, |n| n == 7);
+    let (host, mut sent) = (world.agent_port(7), 0);
+    world.queue = Box::new(move |it| {
+        sent += usize::from(it.from == host);
+        (it.from != host || sent > 15).then_some(ms(0))
+    });
+    assert_exactly(&world.ask("n == 7"), 1);
+}
+
+#[test]
+// Known bug (misleading): journal/bugs/a-flood-that-lets-one-reply-through.md
+#[should_panic(expected = "one reply passed for a path that works")]
+fn an_answer_says_that_the_path_was_down_if_a_flood_lets_only_one_datagram_through() {
+    let mut world = lossless_fleet(22);
+    hide(&mut world, |n| n == 7);
+    let (host, mut has_room) = (world.agent_port(7), true);
+    world.queue = Box::new(move |it| {
+        let is_reply = matches!(it.message(Kind::FromAgent), Some(FromAgent::Receipt { .. }));
+        let is_flooded = is_reply && it.to() == 0;
+        (!is_flooded || (it.from != host && std::mem::take(&mut has_room))).then_some(ms(0))
+    });
+    assert!(says_it_was_down(&world.ask("n == 7")), "one reply passed for a path that works");
+}
+
 #[test]
 fn a_slightly_late_host_that_one_relay_hides_where_the_path_is_blocked_is_listed_with_a_warning() {
     for relay in 0..3 {
@@ -358,7 +386,6 @@ fn a_hidden_host_that_is_back_alone_is_counted_though_its_first_call_is_lost() {
     assert_exactly(&world.ask("n < 1"), 1);
 }
 
-/// An agent sends only its first two replies in several copies, so later ones are often lost.
 #[test]
 fn a_hidden_host_that_is_just_back_is_counted_by_its_reply_to_the_call() {
     let mut world = lossless_fleet(19);

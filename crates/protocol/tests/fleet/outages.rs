@@ -210,8 +210,6 @@ fn stores_with_two_dead_relays_have_found_the_third_before_the_next_question() {
 }
 
 #[test]
-// Known bug (degraded): journal/strict-checks.md
-#[should_panic(expected = "waited for a dead relay")]
 fn every_such_store_has_found_it() {
     (3..15).for_each(|seed| find_the_third(seed, 0));
 }
@@ -260,8 +258,6 @@ fn aggregates_that_stolen_agents_spoil_are_not_taken_for_congestion() {
 }
 
 #[test]
-// Known bug (degraded): journal/bugs/new-a-stolen-agent-deposes-the-primary.md
-#[should_panic(expected = "the store is slower")]
 fn stolen_agents_depose_no_primary_whatever_is_lost() {
     (4..64).for_each(|seed| spoil_aggregates(World::with_stores(3000, 20, 45, 3, seed)));
 }
