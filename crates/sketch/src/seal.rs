@@ -49,7 +49,7 @@ impl Opening {
     }
 
     /// The seal of a grouped question before evidence version 5.
-    pub(crate) fn seal_with_value(&self, wording: Wording<'_>, value: GroupValue) -> Seal {
+    pub fn seal_with_value(&self, wording: Wording<'_>, value: GroupValue) -> Seal {
         let hash = self.hash("tallyproof seal v2", &value.padded(), wording);
         Seal { hash, value: Some(Bytes(self.apply_keystream(&hash, value.padded()))) }
     }

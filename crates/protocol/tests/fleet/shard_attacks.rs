@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::Serialize;
+use serde_json::json;
 use tallyproof_protocol::{
     Node, Outbox,
     wire::{Aggregate, Content, Down, FromAgent, Kind, PartId, Reply, Request, Seats, Up},
@@ -12,6 +13,7 @@ use tallyproof_sketch::{Receipt, Report, Status, Witness};
 
 use crate::{
     batching::ask_together,
+    groups::counts,
     interception::{datagram, matching_receipt, matching_witness, receipts_of, reply, report},
     primary_attacks::{STORES, fleet, plug_in},
     world::{BUDGET, World, address, assert_exactly, ms, port},
@@ -145,8 +147,19 @@ fn a_group_whose_witnesses_are_all_withheld_is_counted() {
             && (sent.from - first).is_multiple_of(STORES)
     });
     let answer = world.ask_by("true", "n % 30 == 0");
-    assert_eq!(crate::groups::counts(&answer), serde_json::json!([[false, 2900], [true, 100]]));
-    assert!(!answer.withheld_hosts.is_empty() || answer.not_awaited > 0);
+    assert_eq!(counts(&answer), json!([[false, 2900], [true, 100]]));
+    let intervals = Vec::from_iter(answer.groups.iter().flatten().map(|it| it.interval));
+    assert_eq!((intervals, answer.groups_exact), (vec![[2900, 2900], [100, 100]], Some(true)));
+    let statement = world.evidence.take().unwrap().statement;
+    let is_rare = |agent: &AgentId| agent.index().is_multiple_of(STORES);
+    assert!(!statement.witnesses.iter().any(|it| is_rare(&it.agent)));
+    let unsigned = statement.not_awaited.iter().chain(statement.withheld.iter().copied());
+    assert!(unsigned.filter(is_rare).count() > 0);
+
+    // An answer need not wait for a twentieth of a full sample. This sample is not full.
+    let answer = world.ask_by("n < 300", "n % 30 == 0");
+    assert_eq!(counts(&answer), json!([[false, 290], [true, 10]]));
+    assert_eq!(answer.withheld_hosts.len(), 10);
 }
 
 /// While many flows lack something, a repeat takes only one route to each relay. The honest route

@@ -79,10 +79,13 @@ fn add_testimony(samples: &mut Samples, examples: &Examples) {
     let mut witnesses = Vec::new();
     for (name, verdict) in examples.of::<Verdict>().into_iter().skip(1) {
         let opening = Opening::new(&key(1).number_secret(agent), &DIGEST, verdict);
-        let with_value =
-            Opening { fingerprint: HostValue::string("7.2").fingerprint(&DIGEST), ..opening };
-        for (version, opening, options) in [(1, opening, &plain), (3, with_value, &grouped)] {
-            let seal = opening.seal(options.wording("true"));
+        let fingerprint = HostValue::string("7.2").fingerprint(&DIGEST);
+        let seals = [
+            opening.seal(plain.wording("true")),
+            opening.seal_with_value(grouped.wording("true"), GroupValue::new("\"7.2\"")),
+            Opening { fingerprint, ..opening }.seal(grouped.wording("true")),
+        ];
+        for (version, seal) in (1..).zip(seals) {
             let witness = Witness::sign(&key(2), &DIGEST, agent, seal);
             samples.postcard(format!("witness v1, seal v{version}: {name}"), &witness);
             witnesses.push(witness);
@@ -92,9 +95,9 @@ fn add_testimony(samples: &mut Samples, examples: &Examples) {
     let report = |query: &_, witnesses: &[Witness]| {
         Report::sign(&key(3), query, RelayId(200), witnesses.into(), agent_key).unwrap()
     };
-    samples.postcard("report v2 of a plain witness", &report(&DIGEST.into(), &witnesses[..1]));
+    samples.postcard("report v2", &report(&DIGEST.into(), &witnesses[..2]));
     let queries = PerWitness::new([DIGEST, query.digest()]).unwrap();
-    samples.postcard("report v3", &report(&queries, &witnesses[..2]));
+    samples.postcard("report v3", &report(&queries, &witnesses[2..4]));
 
     for (name, record) in examples.of::<LateRecord>() {
         samples.json(format!("late v1: {name}"), &record.signed(300, &key(1)));
