@@ -19,9 +19,21 @@ impl Allowance {
     pub fn take(&mut self, elapsed: Duration, stamp: Stamp, copies: u8) -> Option<u8> {
         let age = Duration::from_millis(self.last_sent_ms.wrapping_sub(stamp.sent_ms).into());
         (self.answers == 0 || age > TUNING.sweep_lifetime).then_some(())?;
+        let copies = self.take_turn(elapsed, stamp, copies)?;
+        Some(if self.answers <= TUNING.full_answers { copies } else { 1 })
+    }
+
+    /// The same for queriers, which are trusted with the uplink. One may resume another's sweep by a
+    /// clock of its own, so only a copy of the last request is a replay.
+    pub fn take_for_querier(&mut self, elapsed: Duration, stamp: Stamp, copies: u8) -> Option<u8> {
+        (self.answers == 0 || stamp.sent_ms != self.last_sent_ms).then_some(())?;
+        self.take_turn(elapsed, stamp, copies)
+    }
+
+    fn take_turn(&mut self, elapsed: Duration, stamp: Stamp, copies: u8) -> Option<u8> {
         (elapsed >= TUNING.answer_spacing * u32::from(self.answers).pow(2)).then_some(())?;
         (self.answers, self.last_sent_ms) = (self.answers.saturating_add(1), stamp.sent_ms);
-        Some(if self.answers <= TUNING.full_answers { copies.clamp(1, TUNING.copies) } else { 1 })
+        Some(copies.clamp(1, TUNING.copies))
     }
 }
 

@@ -430,10 +430,10 @@ impl Agent {
             Request::Text(_) => &mut open.texts[from],
             _ => &mut open.receipts[from],
         };
-        let allowed = allowance.take(now - open.opened_at, stamp, copies)?;
-        // A querier is trusted with the uplink, and asks again only when nothing else brings this host.
-        let is_direct = matches!(asker.via, Via::Querier(..));
-        let copies = if is_direct { copies.clamp(1, TUNING.copies) } else { allowed };
+        let copies = match asker.via {
+            Via::Relay(_) => allowance.take(now - open.opened_at, stamp, copies)?,
+            Via::Querier(..) => allowance.take_for_querier(now - open.opened_at, stamp, copies)?,
+        };
         let asker = Asker { copies, ..asker };
         match request {
             // A host that has used up its polls takes it that its neighbours have too. Without

@@ -6,7 +6,7 @@ use tallyproof_protocol::{
     Time, Topology,
     wire::{FromAgent, Kind, Request, ToAgent},
 };
-use tallyproof_registry::{QuerierEntry, direct_address};
+use tallyproof_registry::{AgentId, QuerierEntry, direct_address};
 use tallyproof_sketch::{Answer, Doubt, HostCounts, Status};
 
 use crate::{
@@ -247,6 +247,33 @@ fn an_answer_says_that_the_path_was_down_if_a_flood_lets_only_one_datagram_throu
         (!is_flooded || (it.from != host && std::mem::take(&mut has_room))).then_some(ms(0))
     });
     assert!(says_it_was_down(&world.ask("n == 7")), "one reply passed for a path that works");
+}
+
+/// The first request stands for that of a sweeper which is then lost, with the reply.
+#[test]
+fn a_hidden_host_answers_a_successor_whose_clock_is_behind_the_last_sweepers() {
+    let mut world = lossless_fleet(23);
+    hide(&mut world, |n| n == 7);
+    let (host, key) =
+        (world.agent_port(7), world.querier.topology().direct_key(AgentId(7)).unwrap());
+    let (mut is_first, mut has_replied) = (true, false);
+    world.meddle(move |sent, out| match sent.message(Kind::ToAgent) {
+        Some(ToAgent::Ask { relay, sweep, mut stamp, copies, request })
+            if is_direct(sent) && sent.to() == host && std::mem::take(&mut is_first) =>
+        {
+            stamp.sent_ms = stamp.sent_ms.wrapping_add(5000);
+            let ask = ToAgent::Ask { relay, sweep, stamp, copies, request };
+            out.write(sent.datagram.to, 1, |to| {
+                key.write(to, Kind::ToAgent, 7, &ask, sent.frame().sweep)
+            });
+        }
+        _ => sent.pass(out),
+    });
+    world.drop_if(move |it| {
+        let is_receipt = matches!(it.message(Kind::FromAgent), Some(FromAgent::Receipt { .. }));
+        is_receipt && it.from == host && !std::mem::replace(&mut has_replied, true)
+    });
+    assert_exactly(&world.ask("n == 7"), 1);
 }
 
 #[test]
