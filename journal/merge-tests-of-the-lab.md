@@ -31,7 +31,7 @@ The tests in `late.rs`, `progress.rs` and `own_trouble.rs` find the sweeper in t
 | Test | Before | Now |
 |---|---|---|
 | `a_census_or_groups_that_lack_hosts_fail_the_benchmark` | Some groups were counted and some estimated. Hidden hosts broke the promise about estimates | Over 100 groups are counted and named. With hidden hosts, every answer is wrong. A refusal, which a starved machine once gave, is no answer |
-| The chart of `--by low` in `census.rs` | It said that it was an estimate | It has the three exact counts |
+| The chart of `--by low` in `census.rs` | It said that it was an estimate | It has the three counts, and each range allows for the hosts on which `low` failed |
 
 ## The judges
 

@@ -99,7 +99,8 @@ fn groups_are_charted_and_a_key_or_a_bad_expression_never_gives_another_kind_of_
     );
     let chart = run(&rig, &["ask", "true", "--by", "low"]);
     let rows = chart.lines().skip_while(|line| *line != "By low").skip(1).take(3);
-    assert!(rows.map(words).eq(["true 700", "false 200", "(failed) 100"]), "{chart}");
+    let counted = ["true 700+ 700 to 800", "false 200+ 200 to 300", "(failed) 100"];
+    assert!(rows.map(words).eq(counted), "{chart}");
 
     let client = rig.client();
     for (group_by, reason) in [("n +".into(), "in `group_by`"), ("n".repeat(768), "together")] {
