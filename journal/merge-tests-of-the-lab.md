@@ -24,7 +24,7 @@ All are in `tests/interface/forwarding.rs`, except the last two, which are in `s
 | `a_new_leader_never_says_that_dark_stores_are_heard` | `a_new_sweeper_never_says_that_dark_stores_are_heard` |
 | `a_new_leader_never_says_that_hosts_are_on_which_fell_silent_after_the_last_answer` | `a_new_sweeper_never_says_that_hosts_are_on_which_fell_silent_after_the_last_answer` |
 
-The tests in `late.rs`, `progress.rs` and `own_trouble.rs` find the sweeper in the same way, and keep their names. Those in `monitors.rs` and `monitor_health.rs` that killed the leader now kill the sweeper with it, as does `bench --kill-querier`. `check` aims at the two in turn.
+The tests in `late.rs`, `progress.rs` and `own_trouble.rs` find the sweeper in the same way, and keep their names. Those in `monitors.rs` and `monitor_health.rs` that killed the leader now kill the sweeper too, except in the middle of a webhook's call, which is the leader's. `bench --kill-querier` kills both. `check` aims at the two in turn.
 
 ## Changed, since no group is estimated any more
 

@@ -125,13 +125,15 @@ fn holder(rig: &Rig, role: &str) -> String {
 }
 
 /// The sweeper makes the checks, and the ledger's leader calls the webhooks. If they differ, the sweeper
-/// dies too, and starts again so that a majority is left.
+/// dies first, and is ready again before the leader dies, so that a majority is left.
 pub fn kill_leader_and_sweeper(rig: &Rig) {
-    let [leader, sweeper] = ["leader", "sweeper"].map(|role| holder(rig, role));
-    rig.fault(&["kill", &leader, &sweeper]);
-    if sweeper != leader {
-        rig.fault(&["start", &sweeper]);
+    let sweeper = holder(rig, "sweeper");
+    if sweeper != holder(rig, "leader") {
+        ["kill", "start"].into_iter().for_each(|action| rig.fault(&[action, &sweeper]));
+        let (client, at) = (rig.client(), sweeper[1..].parse::<usize>().unwrap() - 1);
+        eventually("it is ready", || client.get_at(at, "/readyz").is_ok_and(|it| it.status == 200));
     }
+    rig.fault(&["kill", &holder(rig, "leader")]);
 }
 
 #[test]
@@ -148,7 +150,7 @@ fn an_outbreak_fires_once_though_two_leaders_die_and_one_is_in_mid_call() {
     // that fires, so no `spread` event is due.
     infect(&rig, 21);
     eventually("the webhook is called", || !receiver.calls(&secret).is_empty());
-    kill_leader_and_sweeper(&rig);
+    rig.fault(&["kill", &holder(&rig, "leader")]);
     receiver.reply_with(204);
     eventually("the next leader repeats the call", || receiver.calls(&secret).len() > 1);
     eventually("it is accepted", || get(&rig, "/v1/monitors/outbreak")["pending_calls"] == 0);
