@@ -60,19 +60,20 @@ mod tests {
         ProfileOptions { no_direct_path: true, ..ProfileOptions::default() }
     }
 
-    /// Plays the seed's own draw, and then others.
-    fn assert_kept_on_draws(profile: FleetProfile, seed: u64, draws: u64) {
+    /// Plays the seed's own draw and then others, and gives the promise that each broke.
+    fn draws(profile: FleetProfile, seed: u64) -> impl Iterator<Item = Option<String>> {
         let profile = ProfileOptions { profile: Some(profile), ..through_relays() };
         let mut fleet = seed_run::fleet_of(Seed(seed), &profile, false);
-        for _ in 0..draws {
-            let broken = seed_run::tell(&fleet, false).err().map(|it| format!("{it:#}"));
-            assert_eq!(broken, None, "RESEED={}", fleet.draw);
+        std::iter::repeat_with(move || {
+            let broken = seed_run::tell(&fleet, false).err();
+            let broken = broken.map(|it| format!("RESEED={}: {it:#}", fleet.draw));
             fleet.draw += 1;
-        }
+            broken
+        })
     }
 
     fn assert_kept(profile: FleetProfile, seed: u64) {
-        assert_kept_on_draws(profile, seed, 1);
+        assert_eq!(draws(profile, seed).next().flatten(), None);
     }
 
     #[test]
@@ -181,7 +182,7 @@ mod tests {
     // Known bug (degraded): journal/bugs/72-stores-with-an-honest-route.md
     #[should_panic(expected = "hosts said that they match, but no witness")]
     fn witnesses_outlast_bursts_on_the_only_honest_route() {
-        assert_kept_on_draws(FleetProfile::Uniform, 10_100_764, 40);
+        assert_eq!(draws(FleetProfile::Uniform, 10_100_764).take(40).flatten().next(), None);
     }
 
     /// Its store has four sound routes, which share the uplink. That is out for half a second.
@@ -202,6 +203,14 @@ mod tests {
     #[test]
     fn many_witnesses_arrive_over_an_honest_path() {
         assert_kept(FleetProfile::Uniform, 10_203_651);
+    }
+
+    /// A quarter of the draws failed while that relay took turns with the two dead ones.
+    #[test]
+    fn a_stores_last_relay_brings_enough_witnesses_on_five_draws_of_six() {
+        let broken = Vec::from_iter(draws(FleetProfile::Uniform, 10_203_651).take(240).flatten());
+        assert!(broken.len() <= 40, "{broken:?}");
+        assert!(broken.iter().all(|it| it.contains("the answer is Suspect")), "{broken:?}");
     }
 
     /// It has been down, and bursts hold up its store's first receipts for 2.2 s.
