@@ -473,9 +473,9 @@ impl Querier {
         collected.direct_path =
             sweep.account_for_direct(query, &self.paths, &self.fleet.last_heard);
         // The hosts that have filled the direct path's bound count, wherever they are.
-        let is_spared =
-            |&part: &usize| !query.waits_for(part) && collected.direct_path.left_out == 0;
-        collected.parts_not_awaited = sweep.awaited().iter().copied().filter(is_spared).collect();
+        if collected.direct_path.left_out == 0 {
+            collected.parts_not_awaited = sweep.parts_spared_by(query);
+        }
         let in_part = |&part: &usize| sweep.receipts.counts_in(part..part + 1).unheard;
         let not_awaited: u32 = collected.parts_not_awaited.iter().map(in_part).sum();
         let slowest_store = sweep.slowest_store(query);

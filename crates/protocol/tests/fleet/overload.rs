@@ -12,7 +12,7 @@ use crate::world::{BUDGET, World, assert_exactly, ms, on_every_seed, on_most_see
 
 /// Has one agent in `one_in` share a processor, which takes this long over each copy of a request
 /// and drops none. Returns when it will next be free.
-fn share_a_processor(world: &mut World, one_in: usize, micros: u64) -> Rc<Cell<Time>> {
+pub fn share_a_processor(world: &mut World, one_in: usize, micros: u64) -> Rc<Cell<Time>> {
     let free_at = Rc::new(Cell::new(world.now));
     let (shared, first) = (free_at.clone(), world.agent_port(0));
     world.queue = Box::new(move |sent| {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tallyproof_sketch::WaitedFor;
 
 use super::{
-    OpenQuery, OpenSweep,
+    OpenQuery, OpenSweep, Presence,
     flow::Flow,
     patience::{Terms, UsualWait, longer},
 };
@@ -37,8 +37,10 @@ impl OpenSweep {
         if self.survey.silent > (self.flows.len() / 10).max(2) {
             return longest;
         }
-        // So few parts are silent that each may only have had a run of losses.
-        let sought = if outlook.is_fragile { terms.last_moment } else { Time::default() };
+        // So few parts are silent that each may only have had a run of losses, or a stall. If no answer can
+        // be verified without them, nothing is lost by waiting.
+        let is_sought = outlook.is_fragile || self.survey.pending > self.tolerated;
+        let sought = if is_sought { terms.last_moment } else { Time::default() };
         if !expected.is_empty() && flow.lacks_most() {
             let until = sought.max(flow.due_at() + TRIPS * outlook.trip);
             allow(until.min(terms.deadline), WaitedFor::SilentStores);
@@ -182,6 +184,18 @@ impl OpenSweep {
         let parts = self.short.iter().filter(|&&it| query.waits_for(it));
         let (ended_at, reason) = parts.map(|&it| self.wait_in(it, query)).max_by_key(|it| it.0)?;
         (ended_at - self.usually_done_at > now - ended_at).then_some(reason)
+    }
+
+    /// The parts outside a query's scope whose silence is not held against it: those that may yet reply,
+    /// and the others too if they would make it `suspect`. None is, while a fifth may be hidden.
+    pub fn parts_spared_by(&self, query: &OpenQuery) -> Vec<usize> {
+        let is_short = |&part: &usize| !self.receipts.seats(part, Presence::Unheard).is_empty();
+        let mut parts = match self.has_heard_enough() {
+            true => self.awaited.clone(),
+            false => (0..self.flows.len()).filter(is_short).collect(),
+        };
+        parts.retain(|&part| !query.waits_for(part));
+        parts
     }
 
     /// Whether a query that must be answered now has had its time. No late witness makes it

@@ -12,7 +12,7 @@ use crate::{
     tuning::TUNING,
 };
 
-/// So few stores cannot hold up the next sweep, unless they have most of the hosts or have lately been late.
+/// So few stores hold up no question about others, unless they have most of the hosts.
 const FEW_STORES: usize = 4;
 
 /// Who still has so much of a sweep to do that its answers could not be verified without that.
@@ -51,7 +51,7 @@ impl OpenSweep {
             || (survey.lacks_many_witnesses(fleet.limits.is_narrowed()) && !self.is_answered())
         {
             Busy::Fleet
-        } else if is_pending && fleet.overload.was_lately(Stage::Late, now) {
+        } else if is_pending {
             Busy::FewStores
         } else {
             Busy::Nobody
