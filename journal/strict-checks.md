@@ -17,7 +17,7 @@ At `23f36eb5` each had one seed, which had to pass. `on_most_seeds` demands that
 | A question behind a deep overload is `suspect` | about half | `they_are_suspect_on_no_seed` |
 | A leader on a slow link holds no trial | 7 of 12 | `such_answers_start_one_on_every_seed` |
 
-None of these six faults gives a wrong count, and none was fixed. The rates are of `d7c7adbb`, but "about half" was measured [earlier](replaced-tests.md#tests-of-timing-restated-as-outcomes).
+None of these six faults gives a wrong count, and none was fixed then. [The new timing core](merge-tests-of-the-closing-rule.md) has since changed that. The rates are of `d7c7adbb`, but "about half" was measured [earlier](replaced-tests.md#tests-of-timing-restated-as-outcomes).
 
 ## The rest
 

@@ -1,6 +1,6 @@
 # The timing core
 
-**The new core wins most of the simulator's hard scenes, and is faster than the old one at full size. It misses every target for the wait, and still refuses many questions under bursts of loss.** The old core's last commit is `9816bd34`.
+**The new core wins most of the simulator's hard scenes, and is faster than the old one at full size. It misses every target for the wait, and still refuses many questions under bursts of loss.** The old core here is that of `9816bd34`, and the figures are from before [the merge](#the-merge).
 
 ## The problem
 
@@ -89,7 +89,7 @@ Skipping the checks of unproven routes under load saved nothing that showed.
 
 ## As it landed
 
-One run each of `91c0503f`, with 400,000 agents on 32 cores, churn, and every question different. [The uniform fleet](further-questions.md#before-and-after) was run in turn with `23f36eb5`, which is still 0.1 to 0.3 s faster there. No answer was wrong, and no relay was named.
+One run each of `91c0503f`, with 400,000 agents on 32 cores, churn, and every question different. The uniform fleet was run in turn with `23f36eb5`, which is still 0.1 to 0.3 s faster there. No answer was wrong, and no relay was named.
 
 | Fleet, and questions a minute | Verified | Median, p99 | Target | Running hosts unheard, in 10,000 |
 |---|--:|--:|--:|--:|
@@ -99,6 +99,24 @@ One run each of `91c0503f`, with 400,000 agents on 32 cores, churn, and every qu
 
 I expected the uneven fleet at 600 to gain half a second once witnesses no longer held up the next sweep. Its median did not move, though its three refusals in 200 went.
 Nor has a gain been shown for keeping an agent's open sweeps out of its own structure, or for the lab's lazier alarms. The machines before and after differed by more than those could save.
+
+## The merge
+
+The old core gained fixes while the new one was a draft. Each was carried over, and 204 tests of load and waiting were then run as the old core had them. Three failed, and three expected failures passed. [The tests that changed](merge-tests-of-the-closing-rule.md) are those of trials.
+
+| Fix | Where it is now |
+|---|---|
+| A freeze stops the sweep's clocks, and a caller's hurry blames no host | `sweep/own_time.rs`, on the new flows |
+| Narrow questions wait for every part while a fifth may be hidden. An answer waits for its first witness, and a small count for many neighbours. The last wait is named | `sweep/closing.rs` |
+| Open sweeps learn of slow hosts, and a host whose reply cannot be checked is asked to name its run | `sweep/mod.rs`, `sweep/flow.rs` |
+| A hidden fifth is flagged, and not refused | `sweep/hiding.rs`. While its finding stands, no lateness counts as overload. The old core also lifted its limits and shortened the time that a sweep needs, and the new one needs neither |
+
+| What failed | Cause | Change |
+|---|---|---|
+| Receipts of a hidden quarter, released after each answer, had 43 of 100 questions refused | The new core ruled the load out only by a lone question, after 7 s | The finding of hiding, which now needs most of the fleet to have been heard |
+| With that, a stalled machine with a fifth of a late fleet gave 23 `suspect` answers of 60 | I took a fleet for prompt if it met no queue, but the estimates had taken its delay for distance | It is prompt if its bulk came within 0.7 s |
+| A store that had become 1.6 s slow was heard, and its witnesses were given up | They were timed by its usual round trip | They may take as long as its receipts did |
+| A host that is 0.4 s slow was heard just in time, so was not noted as slow, and was missed next time | Any threshold for "slow" that equals the patience has such a band | A host that was last heard with no time for a retry gets one more. None of 20 seeds then failed. To note it as slow passed too, but would cost 1.4 s whenever such a host dies |
 
 ## What is left
 

@@ -26,10 +26,10 @@ A machine that cannot keep up at all still makes answers `suspect`: with three s
 The backlog is made in the first second, before any answer is spoiled. To prevent it, the querier must slow down as soon as a few stores are late, but their relays could then slow every question, which `a_few_stores_cannot_change_the_spacing_of_sweeps_but_most_stores_do` forbids.
 The relays cannot make up for that: they too learn of the queue only once it is there, a fifth of what they send is lost, and they cannot tell a queue from a store that is merely slow. None of this shows that no fix is possible.
 
-**Test.** `one_machine_that_stalls_recovers_while_the_rest_of_the_fleet_keeps_up`, `one_machine_that_stalls_for_longer_than_a_sweep_is_remembered_recovers_too` and `a_long_load_has_no_spell_of_suspect_and_leaves_no_sweep_behind` in `crates/protocol/tests/fleet/overload.rs`. `nor_are_those_that_are_too_many_for_one_machine` there is expected to fail. None shows the memory, which needs real processes and a long run.
+**Test.** `one_machine_that_stalls_recovers_while_the_rest_of_the_fleet_keeps_up`, `one_machine_that_stalls_for_longer_than_a_sweep_is_remembered_recovers_too` and `a_long_load_has_no_spell_of_suspect_and_leaves_no_sweep_behind` in `crates/protocol/tests/fleet/overload.rs`. `nor_are_those_that_are_too_many_for_one_machine` there passes with [the new timing core](../timing-core.md), on 11 draws of 11. None shows the memory, which needs real processes and a long run.
 
 **Cost.** A host that comes back alone in a silent store can take 3 s longer to be found.
 
 **Checked.** Four minutes at 600 a minute on 40,000 uneven hosts, on a busy machine, gave 2,296 verified, 71 refused, none `suspect` or wrong, and no relay named. The leader grew from 96 to 119 MB after the first minute.
 
-**Still open.** If one machine or link that serves a few stores cannot keep up with the questions, the queriers do not slow down for it, and answers are `suspect` for as long as that load lasts. The half hour at 600 questions a minute on 400,000 agents has not been run again, so it is not shown that its spells of `suspect` are gone.
+**Still open.** The new core [holds sweeps back](../local-trouble.md) for a machine that cannot keep up, and refuses what it cannot take. But the half hour at 600 questions a minute on 400,000 agents has not been run again, so it is not shown that its spells of `suspect` are gone.

@@ -17,6 +17,8 @@ At `482f67fe`, on [three more seeds](../full-size-after-the-fixes.md#a-days-even
 
 **Not built.** An agent could go on answering until a querier is ready for its notice. But it has 3 s to stop, in which about a tenth of those notices fit. One notice for a whole store would fit, and needs a host that may speak for the others.
 
+No rule of the sweep can mend it. Until a notice comes, the querier has the same bytes as from relays that hide 30% of the fleet, which must be `suspect`. So the word has to come sooner. One datagram from each host, over the path with no relay, would need no signature and no disk. It is a new message on agents' links, and the sweeper would have to hold it against replays until the notice is saved.
+
 Quicker batches would not do: at 0.8 ms each, 120,000 notices take the queriers 96 CPU-seconds.
 
 **Test.** `answers_are_verified_while_the_notices_of_hosts_that_stopped_together_come_in` in `crates/protocol/tests/fleet/outages.rs` is expected to fail.

@@ -8,7 +8,7 @@
 
 **Cause.** A spoiled sweep with late flows was taken for overload. That cut the work in flight and lengthened the time that a sweep was thought to need, so most questions never started. The cuts went on even after a lone question had shown that the load was not the cause.
 
-**Fix.** A queue keeps delivering, and hidden hosts do not come. So a sweep that lacks a fifth after its receipts have dried up shows hiding. From then on nothing is refused for the fleet's sake, until a sweep lacks less or hears clearly fewer hosts. Receipts that are released after the answer change nothing. A first form took one large store on a full DSL line for hidden, and lifted the limits when no question was waiting; each failed a test of the simulator. The timing core also fixed these scenes, but only as a whole.
+**Fix.** A queue keeps delivering, and hidden hosts do not come. So a sweep that lacks a fifth after its receipts have dried up shows hiding. From then on nothing is refused for the fleet's sake, until a sweep lacks less or hears clearly fewer hosts. Receipts that are released after the answer change nothing. A first form took one large store on a full DSL line for hidden, and lifted the limits when no question was waiting; each failed a test of the simulator. [The new timing core](../timing-core.md#the-merge) keeps the finding, and not the lifted limits whose cost is given below.
 
 **Test.** `hiding_in_a_larger_late_fleet_has_few_questions_refused_in_the_end` in `crates/protocol/tests/fleet/modest_load.rs`, and `hiding_under_load.rs` beside it.
 

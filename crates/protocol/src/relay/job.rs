@@ -421,7 +421,9 @@ impl Job {
     /// Copies make up for chance losses. They do not help with an outage or a dead host, and a queue they
     /// make worse, so there only the last few hosts get them.
     fn copies(&self, is_last: bool, cx: &Context<'_>) -> u8 {
-        let is_queued = cx.budget.queue(cx.now) > TUNING.queueing;
+        // A backlog that lasts passes for distance, but no link is that long.
+        let is_queued = cx.budget.queue(cx.now) > TUNING.queueing
+            || cx.budget.round_trip() > TUNING.longest_trip;
         let is_probe =
             self.silence(cx) > Some(TUNING.longest_pause) && self.queue.len() <= TUNING.few_hosts;
         let is_short = cx.budget.is_short(cx.now) || cx.budget.is_tight(cx.now);

@@ -44,10 +44,11 @@ impl Estimate {
         let outer = sorted.len() / 4;
         (self.low, self.high) = (sorted[outer], sorted[sorted.len() - 1 - outer]);
         // A narrow link's full queue is as steady as a longer link, but seldom as long as a satellite's.
-        // A machine's backlog is too, and may be longer than any link.
-        let may_be_link = self.queue() > TUNING.short_patience && self.low <= TUNING.longest_trip;
-        let kept_for =
-            if self.is_steady() && may_be_link { TUNING.long_patience } else { LEAST_KEPT_FOR };
+        let kept_for = if self.is_steady() && self.queue() > TUNING.short_patience {
+            TUNING.long_patience
+        } else {
+            LEAST_KEPT_FOR
+        };
         if self.queue().is_zero() || now - self.empty_at > kept_for {
             self.least = Some(self.low.min(TUNING.long_patience));
         }

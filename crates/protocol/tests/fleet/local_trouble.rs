@@ -66,6 +66,16 @@ fn a_machine_with_six_stores_that_stalls_for_two_seconds_costs_no_answer() {
 }
 
 #[test]
+// Known bug (degraded): journal/local-trouble.md
+#[should_panic(expected = "the stall cost answers")]
+fn a_stall_of_three_seconds_costs_no_question_that_is_asked_once_it_is_over() {
+    for seed in 1..=6 {
+        let letters = ask_through_a_stall(30, 10, 3000, seed);
+        assert!(letters.ends_with(&"v".repeat(30)), "the stall cost answers: {letters}");
+    }
+}
+
+#[test]
 fn a_large_store_that_stalls_for_two_seconds_costs_no_answer() {
     on_most_seeds((3, 3), 1, |seed| {
         assert_eq!(ask_through_a_stall(20, 20, 2000, seed), "v".repeat(60));

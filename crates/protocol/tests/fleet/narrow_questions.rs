@@ -50,3 +50,13 @@ fn it_is_suspect_though_some_hosts_of_the_hidden_fifth_are_switched_off() {
     world.switch_off(0..600);
     (0..3).for_each(|_| assert_eq!(world.ask("store == 's99'").status, Status::Suspect));
 }
+
+#[test]
+fn hosts_elsewhere_that_stay_unheard_count_only_if_they_are_over_a_tenth_of_the_fleet() {
+    for (stores, status) in [(9, Status::Verified), (12, Status::Suspect)] {
+        let mut world = hiding(stores);
+        (0..2).for_each(|_| assert_eq!(world.ask("n < 0").status, Status::Suspect));
+        world.slow_down(99..100, 900);
+        assert_eq!(world.ask("store == 's99'").status, status, "{stores}");
+    }
+}

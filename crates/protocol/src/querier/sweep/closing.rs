@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tallyproof_sketch::WaitedFor;
+use tallyproof_sketch::{Tolerance, WaitedFor};
 
 use super::{
     OpenQuery, OpenSweep, Presence,
@@ -187,10 +187,13 @@ impl OpenSweep {
     }
 
     /// The parts outside a query's scope whose silence is not held against it: those that may yet reply,
-    /// and the others too if they would make it `suspect`. None is, while a fifth may be hidden.
+    /// and the others too if they alone would make it `suspect`, unless too much of the fleet is silent.
     pub fn parts_spared_by(&self, query: &OpenQuery) -> Vec<usize> {
         let is_short = |&part: &usize| !self.receipts.seats(part, Presence::Unheard).is_empty();
-        let mut parts = match self.has_heard_enough() {
+        let (fleet, settings) = (self.receipts.counts(), self.receipts.topology.registry.settings);
+        let most_silent = u64::from(Tolerance::from(settings).silent_ppm) * fleet.total();
+        let is_widespread = fleet.silent() * 1_000_000 > most_silent;
+        let mut parts = match self.has_heard_enough() || is_widespread {
             true => self.awaited.clone(),
             false => (0..self.flows.len()).filter(is_short).collect(),
         };
