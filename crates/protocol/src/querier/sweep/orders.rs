@@ -297,6 +297,10 @@ impl OpenSweep {
         let owed = &with_checks[..testimony.owed.len()];
         let turn = self.signed.sweep.serial.number as usize + usize::from(round);
         let relays = routes(fleet, topology, part, turn, is_repeat);
+        // A relay takes no turns with others that have brought nothing in a whole repeat.
+        let mut proven = relays.iter().filter(|it| !it.iter().all(|route| is_unproven(route)));
+        let sole = proven.next().filter(|_| testimony.repeats > 1 && proven.next().is_none());
+        let stand_in = stand_in.or(sole.and_then(|it| it[0].last().copied()));
         let carrier = relays.iter().position(|it| flow.carriers.is_working_primary(it[0]));
         for (at, routes) in relays.iter().enumerate() {
             let turn = if is_ahead || stand_in.as_ref() == routes[0].last() {
