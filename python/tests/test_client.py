@@ -268,7 +268,8 @@ class ClientTest(LabTest):
 
     def test_a_registry_or_an_extract_is_trusted_only_as_it_was_signed(self):
         (evidence, extract), fleet = self.ask("n < 3").evidence(), self.client.fleet()
-        verify(evidence, extract)
+        self.assertRaisesRegex(Rejected, "other evidence", verify, self.ask("n < 3").evidence()[0], extract)
+        self.assertRaisesRegex(Rejected, "did not sign", verify, evidence, extract | {"keys": {}})
         self.assertRaisesRegex(Rejected, "all of the reply", verify, evidence, fleet["registry"])
         relay = fleet["registry"]["stores"][1]["relays"][0]
         for alter in [

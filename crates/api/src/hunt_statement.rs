@@ -32,6 +32,7 @@ pub struct Statement {
     pub terms: serde_json::Value,
     /// Each list may name only some of its hosts.
     pub matched: Vec<String>,
+    pub cleared: Vec<String>,
     pub pending: Vec<String>,
     /// `None` if they are sensitive. A signature would let a short value be guessed.
     pub findings: Option<Findings>,
@@ -50,7 +51,7 @@ pub struct SignedMatch {
     pub host: String,
     pub agent: AgentId,
     pub key: PublicKey,
-    /// Canonical JSON, or empty if the host gave none.
+    /// Canonical JSON, and `+` if it is partial. Empty if the host gave none.
     pub value: String,
     pub signature: Signature,
 }

@@ -14,6 +14,7 @@ pub const GROUPS: [(&str, &[&str]); 5] = [
             "hunt",
             "stack",
             "answer",
+            "report",
             "verify",
             "monitor",
             "list",

@@ -133,10 +133,10 @@ class Answer(Result):
         )
 
     def evidence(self) -> tuple[Json, Json]:
-        """The evidence, and the registry that it takes to check it offline."""
+        """The evidence, and the part of the registry that it takes to check it offline."""
         if not self.saved:
             raise Rejected("the answer was not saved, so it has no evidence")
-        return self._get("evidence").json(), self._transport.get(route("fleet", answer=self.id)).json()
+        return self._get("evidence").json(), self._transport.get(route("fleet", answer=self.id, extract="true")).json()
 
     def verify(self, fleet_key: str | None = None, *, late: LateRecord | None = None) -> Checked:
         """Fetches the evidence, and checks it and this answer against it. Raises `Rejected` if anything is wrong."""

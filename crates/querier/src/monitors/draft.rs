@@ -64,6 +64,7 @@ impl<'a> Draft<'a> {
         state.unconfirmed_hosts = found.unconfirmed_hosts;
         state.awaited_count = check.awaited.unwrap_or(0);
         state.awaited_hosts = found.awaited_hosts;
+        state.last_asked_at = answer.asked_at.parse().ok();
         state.has_hosts_off = answer.in_scope.is_some_and(|it| it.switched_off > 0);
         (state.lists, state.has_older_noes) = (answer.lists.clone(), false);
         let above = monitor.definition.above;

@@ -101,6 +101,7 @@ impl News {
         let known = memory.matches.take().unwrap_or_default();
         memory.matches =
             Some(without(&known, &[not_matched]).iter().chain(matched.iter()).collect());
+        memory.last_matched.note(matched.iter(), self.of.counted.answer.asked_at.parse().ok());
         if let Some(cleared) = &mut memory.cleared {
             let more = not_matched.iter().filter(|_| self.has_stayed_down);
             *cleared = without(cleared, &[matched, failed]).iter().chain(more).collect();
@@ -130,7 +131,8 @@ mod tests {
     fn recent(checks: &[(u8, &[u32], bool)]) -> RecentChecks {
         let mut recent = RecentChecks::default();
         for &(number, unheard, was_clearing) in checks {
-            let answer = Answer { id: Bytes([number; 16]), ..Answer::default() };
+            let asked_at = format!("2027-01-{number:02}T00:00:00Z");
+            let answer = Answer { id: Bytes([number; 16]), asked_at, ..Answer::default() };
             let check = Recorded {
                 place: (1, number.into()),
                 counted: Counted { answer, evidence: <_>::default() },
@@ -180,6 +182,14 @@ mod tests {
         let (mut memory, mut recent) = (before.clone(), recent(&[(1, &[7, 8], true)]));
         recent.take(late(1, &[], &[7, 8])).unwrap().add_to(&mut memory, &set(&[7, 8]));
         assert!(memory == before);
+    }
+
+    #[test]
+    fn a_late_match_is_dated_by_the_check_that_it_answers() {
+        let (mut memory, mut recent) =
+            (Memory::default(), recent(&[(1, &[7], false), (2, &[7], false)]));
+        recent.take(late(1, &[7], &[])).unwrap().add_to(&mut memory, &set(&[]));
+        assert_eq!(memory.last_matched.get(AgentId(7)), Some("2027-01-01T00:00:00Z".parse().ok()));
     }
 
     #[test]

@@ -9,14 +9,14 @@ use tallyproof_ledger::{Change, Ledger, Table};
 use tallyproof_sketch::{AgentSet, Answer, HostSets, Verdict};
 
 use super::clearing::{Clearing, excused_from, still_excused};
-use super::matches::Matches;
+use super::matches::{LastMatched, Matches, present};
 use super::state::State;
 use super::stored::{CLEARED, EXCUSED, MATCHES, RULED_OUT, Stored, WAIVED};
 use super::verdicts::{MAX_NAMED, Verdicts};
 use super::{sight, state};
 use crate::fleet::registry::Fleet;
 use crate::refusal::Refusal;
-use crate::tables;
+use crate::tables::{self, LAST_MATCHED};
 
 /// `None` stands for a missing row.
 #[derive(Clone, Default, PartialEq)]
@@ -25,6 +25,8 @@ pub struct Memory {
     pub matches: Option<AgentSet>,
     /// See [`Matches::ruled_out`].
     pub ruled_out: Option<AgentSet>,
+    /// Of the unconfirmed and the ruled out.
+    pub last_matched: LastMatched,
     /// Present for as long as an alarm is open. See [`excused_from`].
     pub excused: Option<AgentSet>,
     /// Present while an open alarm has no more matches than its threshold. See [`Clearing::cleared`].
@@ -61,6 +63,7 @@ impl Memory {
         Ok(Self {
             matches: get(MATCHES)?,
             ruled_out: get(RULED_OUT)?,
+            last_matched: tables::get(ledger, LAST_MATCHED, name)?.unwrap_or_default(),
             excused: get(EXCUSED)?,
             cleared: get(CLEARED)?,
             waived: get(WAIVED)?,
@@ -69,6 +72,10 @@ impl Memory {
 
     /// Makes `change` replace the rows that differ from `saved`.
     pub fn write(&self, saved: &Self, name: &str, change: Change) -> Change {
+        let change = match self.last_matched == saved.last_matched {
+            true => change,
+            false => change.put(LAST_MATCHED, name, tables::encode(&self.last_matched)),
+        };
         let changed = self.rows().into_iter().zip(saved.rows()).filter(|(new, old)| new != old);
         changed.fold(change, |change, ((table, set), _)| match set {
             Some(set) => change.put(table, name, tables::encode(set)),
@@ -102,6 +109,11 @@ impl Memory {
         let known = [self.matches, self.ruled_out]
             .map(|set| set.unwrap_or_default().iter().filter(|&it| !waived.contains(it)).collect());
         let matches = Matches::after(known, &verdicts, fleet);
+        let last_matched = self.last_matched.after(
+            matches.unconfirmed.iter().chain(&matches.ruled_out).copied(),
+            monitor.state.last_asked_at,
+            |agent| present(agent, &verdicts, fleet),
+        );
         let mut check = state::answered(at, answer, matches.unconfirmed.len() as u64);
         check.new_matches = matches.new.len() as u64;
         sight::judge(&mut check, &verdicts.statement, answer);
@@ -128,7 +140,14 @@ impl Memory {
             awaited_hosts,
             unconfirmed_hosts: verdicts.names(&matches.unconfirmed),
             new_hosts: verdicts.names(&matches.new),
-            memory: Self { matches: Some(matches.all), ruled_out, excused, cleared, waived },
+            memory: Self {
+                matches: Some(matches.all),
+                ruled_out,
+                last_matched,
+                excused,
+                cleared,
+                waived,
+            },
             hosts: verdicts.statement.hosts,
         }
     }

@@ -14,6 +14,7 @@ mod heard;
 pub mod heartbeat;
 #[cfg(test)]
 mod histories;
+pub mod known;
 mod late;
 mod matches;
 mod memory;
@@ -165,6 +166,7 @@ pub async fn delete(ledger: &Ledger, by: &Token, name: &str) -> Result<(), Refus
             tables::OPEN_ALARMS,
             MATCHES,
             RULED_OUT,
+            tables::LAST_MATCHED,
             EXCUSED,
             CLEARED,
             WAIVED,

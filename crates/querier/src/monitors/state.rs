@@ -66,6 +66,8 @@ pub struct State {
     /// Since when no check has been healthy, or has found its hosts switched off.
     #[serde(alias = "lacking_since")]
     pub blind_since: Option<Timestamp>,
+    /// When the last question that had an answer was asked.
+    pub last_asked_at: Option<Timestamp>,
     /// Whether hosts that could match were switched off at the last answer.
     pub has_hosts_off: bool,
     /// The versions that the last answer was to.

@@ -173,6 +173,7 @@ tables! {
     /// that monitor's state.
     MATCHES = "monitor-matches", GoesWith(DEFINITIONS), OnlyDeletions;
     RULED_OUT = "monitor-ruled-out", GoesWith(DEFINITIONS), OnlyDeletions;
+    LAST_MATCHED = "monitor-last-matched", GoesWith(DEFINITIONS), OnlyDeletions;
     EXCUSED = "monitor-excused", GoesWith(DEFINITIONS), OnlyDeletions;
     CLEARED = "monitor-cleared", Emptied, OnlyDeletions;
     WAIVED = "monitor-waived", GoesWith(DEFINITIONS), OnlyDeletions;

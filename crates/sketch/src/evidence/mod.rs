@@ -3,6 +3,7 @@
 mod answer;
 mod checks;
 mod extensions;
+mod extract;
 mod groups;
 mod host_sets;
 mod hosts;

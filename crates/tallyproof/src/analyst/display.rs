@@ -159,16 +159,7 @@ fn summary(answer: &Answer) -> Vec<String> {
     let status = paint(tone(answer).bold(), explain::status(answer).to_uppercase());
     let mut lines = vec![format!("{status}  {}", paint(BOLD, explain::headline(answer)))];
     lines.extend(wrap("", explain::account(answer).split(' ')));
-    let mut text = String::new();
-    text.extend(explain::ranges(answer).into_iter().map(|range| range + " "));
-    if let Some(receipts) = answer.matching_receipts.filter(|_| explain::is_sample(answer)) {
-        text += &format!("The count is from a sample; receipts say {}. ", number(receipts));
-    }
-    if let Some(reason) = &answer.reason {
-        text += &format!("Why: {}. ", harmless(reason));
-    }
-    text += explain::advice(answer);
-    lines.extend(wrap("", text.split(' ')));
+    lines.extend(wrap("", remarks(answer).split(' ')));
     lines
         .extend(explain::facts_age(answer).map(|age| paint(DIM, format!("The facts were {age}."))));
     for sentence in answer.scanned.iter().map(|it| harmless(it)).chain(explain::waiting(answer)) {
@@ -177,32 +168,70 @@ fn summary(answer: &Answer) -> Vec<String> {
     lines
 }
 
-/// Each part has its own character, so that the bar reads without colour too.
-fn bar(answer: &Answer) -> Vec<String> {
+/// How far the count may be off, why, and what to do about it.
+pub fn remarks(answer: &Answer) -> String {
+    let mut text = String::new();
+    text.extend(explain::ranges(answer).into_iter().map(|range| range + " "));
+    if let Some(receipts) = answer.matching_receipts.filter(|_| explain::is_sample(answer)) {
+        text += &format!("The count is from a sample; receipts say {}. ", number(receipts));
+    }
+    if let Some(reason) = &answer.reason {
+        text += &format!("Why: {}. ", harmless(reason));
+    }
+    text + explain::advice(answer)
+}
+
+/// The registered hosts that did one thing.
+pub struct Part {
+    pub label: &'static str,
+    pub hosts: u64,
+    pub figure: String,
+    pub share: String,
+}
+
+pub fn parts(answer: &Answer) -> Vec<Part> {
     let Split { matched, not_matched, failed, unheard, switched_off } = explain::split(answer);
     let has_receipts = explain::has_receipts(answer);
     let parts = [
-        ("█", BLUE, "matched", matched),
-        ("░", PLAIN, "did not match", not_matched),
-        ("x", RED, "failed", failed),
-        ("?", YELLOW, "unheard", unheard),
-        ("-", DIM, "switched off", switched_off),
-        (".", DIM, "dormant", answer.dormant),
+        ("matched", matched),
+        ("did not match", not_matched),
+        ("failed", failed),
+        ("unheard", unheard),
+        ("switched off", switched_off),
+        ("dormant", answer.dormant),
     ];
-    // Answers from the first release have no count of switched-off hosts.
-    let parts = &parts[..4 + usize::from(has_receipts) + usize::from(answer.dormant > 0)];
-    let registered = answer.registered.max(1);
-    let (mut bar, mut legend) = (String::from("  "), Vec::new());
-    for &(mark, style, label, hosts) in parts {
-        let cells = ((hosts * BAR_CELLS + registered / 2) / registered).max(hosts.min(1));
-        bar += &paint(style, mark.repeat(cells.min(BAR_CELLS) as usize));
+    let part = |&(label, hosts)| {
         let figure = match hosts {
             _ if has_receipts => number(hosts),
             _ if label == "matched" => explain::figure(answer),
             0 => "none seen".into(),
             _ => format!("~{}", roughly(hosts)),
         };
-        let share = paint(DIM, format!("{:>7}", percent(hosts as f64 / registered as f64)));
+        Part {
+            label,
+            hosts,
+            figure,
+            share: percent(hosts as f64 / answer.registered.max(1) as f64),
+        }
+    };
+    // Answers from the first release have no count of switched-off hosts.
+    parts[..4 + usize::from(has_receipts) + usize::from(answer.dormant > 0)]
+        .iter()
+        .map(part)
+        .collect()
+}
+
+/// Each part has its own character, so that the bar reads without colour too.
+fn bar(answer: &Answer) -> Vec<String> {
+    let marks = [("█", BLUE), ("░", PLAIN), ("x", RED), ("?", YELLOW), ("-", DIM), (".", DIM)];
+    let registered = answer.registered.max(1);
+    let (mut bar, mut legend) = (String::from("  "), Vec::new());
+    for (Part { label, hosts, figure, share }, (mark, style)) in
+        parts(answer).into_iter().zip(marks)
+    {
+        let cells = ((hosts * BAR_CELLS + registered / 2) / registered).max(hosts.min(1));
+        bar += &paint(style, mark.repeat(cells.min(BAR_CELLS) as usize));
+        let share = paint(DIM, format!("{share:>7}"));
         legend.push(format!("  {} {label:<14}{figure:>10} {share}", paint(style, mark)));
         let kinds = [("away", answer.away), ("cut off", answer.cut_off)];
         for (kind, hosts) in kinds.into_iter().filter(|it| it.1 > 0 && label == "unheard") {
@@ -211,6 +240,18 @@ fn bar(answer: &Answer) -> Vec<String> {
     }
     bar += &paint(DIM, format!(" {} hosts", number(answer.registered)));
     [vec![String::new(), bar], legend].concat()
+}
+
+/// Up to `limit` of the matches that signed, and their title.
+pub fn some_matches(answer: &Answer, limit: usize) -> (&'static str, Vec<&String>) {
+    let title = match answer.exact {
+        _ if explain::lists_only_some(answer) => "A random sample of the matches",
+        true => "Hosts that match",
+        false => "Hosts that are proven to match",
+    };
+    // Pick names at even steps. They are sorted, so the first few would all be from one store.
+    let (total, few) = (answer.hosts.len(), answer.hosts.len().min(limit));
+    (title, (0..few).map(|n| &answer.hosts[n * total / few]).collect())
 }
 
 fn hosts(answer: &Answer, client: Option<&Client>, limit: usize) -> Vec<String> {
@@ -225,14 +266,7 @@ fn hosts(answer: &Answer, client: Option<&Client>, limit: usize) -> Vec<String> 
         host: String,
     }
 
-    let title = match answer.exact {
-        _ if explain::lists_only_some(answer) => "A random sample of the matches",
-        true => "Hosts that match",
-        false => "Hosts that are proven to match",
-    };
-    // Pick names at even steps. They are sorted, so the first few would all be from one store.
-    let (total, few) = (answer.hosts.len(), answer.hosts.len().min(limit));
-    let shown: Vec<_> = (0..few).map(|n| &answer.hosts[n * total / few]).collect();
+    let ((title, shown), total) = (some_matches(answer, limit), answer.hosts.len());
     let places = client.filter(|_| !shown.is_empty()).and_then(|client| {
         client.post("/v1/places", &json!({ "hosts": shown })).ok()?.json::<Places>().ok()
     });

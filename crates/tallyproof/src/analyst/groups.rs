@@ -115,14 +115,14 @@ fn shortened(label: &str) -> String {
 }
 
 /// Empty unless the answer is verified, since otherwise the interval's upper end is unreliable.
-fn range(answer: &Answer, [low, high]: [u64; 2]) -> String {
+pub fn range(answer: &Answer, [low, high]: [u64; 2]) -> String {
     match answer.status == Status::Verified && low < high {
         true => format!("{} to {}", number(low), number(high)),
         false => String::new(),
     }
 }
 
-fn summary(it: &GroupsSummary) -> [String; 2] {
+pub fn summary(it: &GroupsSummary) -> [String; 2] {
     let GroupsSummary { sum, least, greatest, mean, percentiles, .. } = it;
     let mean = serde_json::Value::from(format!("{mean:.5e}").parse().unwrap_or(*mean));
     let percentiles =

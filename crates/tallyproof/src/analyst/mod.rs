@@ -9,12 +9,15 @@ mod hits;
 mod host;
 mod hunt;
 mod indicators;
+mod known_matches;
 mod late;
 mod lists;
 mod monitor;
 mod relay_paths;
+mod report;
 mod saved;
 mod terminal;
+mod trust;
 mod values;
 mod verify;
 mod watch;
@@ -41,6 +44,7 @@ pub enum Command {
     /// List and show saved answers, and download their evidence
     #[command(subcommand)]
     Answer(AnswerAction),
+    Report(report::Report),
     Verify(verify::Verify),
     Indicator(indicators::Indicator),
     List(lists::List),
@@ -83,6 +87,7 @@ impl Command {
                 evidence.run().map(succeeded)
             }
             Self::Answer(AnswerAction::Groups(groups)) => groups.run().map(succeeded),
+            Self::Report(report) => report.run().map(succeeded),
             Self::Verify(verify) => verify.run(),
             Self::Indicator(indicator) => indicator.run().map(succeeded),
             Self::List(list) => list.run(),

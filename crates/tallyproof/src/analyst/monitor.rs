@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::path::PathBuf;
 
 use anstyle::Style;
 use anyhow::{Context, Result};
@@ -17,11 +18,11 @@ use tallyproof_api::monitor::{
 };
 use tallyproof_daemon::cli::Connection;
 
-use super::display;
 use super::terminal::{
     BOLD, DIM, GREEN, PLAIN, RED, YELLOW, harmless, heading, local_time, paint, print, print_json,
     table, wrap,
 };
+use super::{display, known_matches};
 use crate::arguments::{escaped, seconds};
 
 /// Ask on a schedule, and call a webhook when the count is too high
@@ -29,7 +30,8 @@ use crate::arguments::{escaped, seconds};
 #[command(after_help = r#"Examples:
   tallyproof monitor set skimmer '"till-skimmer" in signatures' --every 1m --above 0
   tallyproof monitor set disks 'disk_free_pct < 5' --above 100 --webhook URL --format slack
-  tallyproof monitor show skimmer"#)]
+  tallyproof monitor show skimmer
+  tallyproof monitor export skimmer --output skimmer.csv"#)]
 pub struct Monitor {
     #[command(subcommand)]
     action: Action,
@@ -85,6 +87,15 @@ enum Action {
         /// The most checks, and the most events, to show
         #[arg(long, short = 'n', value_name = "N", default_value_t = 10)]
         limit: usize,
+    },
+    /// Write every known match as CSV, with when it last matched
+    ///
+    /// A host is a known match until it says no, so the list has those that are switched off or silent too.
+    Export {
+        name: String,
+        /// Write to this file instead of printing
+        #[arg(long, short, value_name = "FILE")]
+        output: Option<PathBuf>,
     },
     /// Let a monitor's open alarm end without a no from these hosts
     ///
@@ -157,6 +168,9 @@ impl Monitor {
                 }
             }
             Action::Show { name, limit } => show(&client, &name, limit, self.json)?,
+            Action::Export { name, output } => {
+                known_matches::export(&client, &path(&name), output.as_deref())?;
+            }
             Action::Excuse { name, hosts, stores } => {
                 let reply =
                     client.post(&format!("{}/excuse", path(&name)), &Excuse { hosts, stores });

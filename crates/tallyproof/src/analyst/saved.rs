@@ -33,15 +33,8 @@ pub struct History {
     /// Words to find in the expression, ignoring case, or the start of an ID, or a day such
     /// as 2027-01-31
     text: Option<String>,
-    /// List only the latest answer to each question, period and grouping
-    #[arg(long)]
-    latest: bool,
-    /// Only questions asked with the token of this name
-    #[arg(long, value_name = "NAME")]
-    by: Option<String>,
-    /// Only answers with this status
-    #[arg(long, value_parser = ["verified", "suspect", "incomplete"])]
-    status: Option<String>,
+    #[command(flatten)]
+    filter: Filter,
     /// How many to list at most
     #[arg(long, short = 'n', value_name = "N", default_value_t = 20)]
     limit: usize,
@@ -50,6 +43,19 @@ pub struct History {
     json: bool,
     #[command(flatten)]
     connection: Connection,
+}
+
+#[derive(Args)]
+pub struct Filter {
+    /// Only the latest answer to each question, period and grouping
+    #[arg(long)]
+    latest: bool,
+    /// Only questions asked with the token of this name
+    #[arg(long, value_name = "NAME")]
+    by: Option<String>,
+    /// Only answers with this status
+    #[arg(long, value_parser = ["verified", "suspect", "incomplete"])]
+    status: Option<String>,
 }
 
 /// Show a saved answer
@@ -107,7 +113,7 @@ enum Hosts {
 /// Download a saved answer's evidence, as JSON
 #[derive(Args)]
 #[command(after_help = "Example:
-  tallyproof answer evidence ID --output evidence.json --fleet fleet.json
+  tallyproof answer evidence ID --output evidence.json --extract fleet.json
   tallyproof verify evidence.json --fleet fleet.json")]
 pub struct Evidence {
     /// The answer's ID, from `ask` or `answer list`
@@ -115,7 +121,10 @@ pub struct Evidence {
     /// Write the evidence to this file instead of printing it
     #[arg(long, short, value_name = "FILE")]
     output: Option<PathBuf>,
-    /// Also download the signed registry, which `verify` needs, to this file
+    /// Also download the part of the signed registry that `verify` needs for this answer, to this file
+    #[arg(long, value_name = "FILE")]
+    extract: Option<PathBuf>,
+    /// Also download the whole signed registry, which checks earlier answers too, to this file
     #[arg(long, value_name = "FILE")]
     fleet: Option<PathBuf>,
     /// Also download the signed record of the hosts that answered late, to this file
@@ -131,7 +140,8 @@ pub struct Evidence {
 impl History {
     pub fn run(self) -> Result<()> {
         let client = self.connection.client()?;
-        let found = with_progress("Searching", || self.search(&client))?;
+        let search = || self.filter.search(&client, self.text.as_deref(), self.limit);
+        let found = with_progress("Searching", search)?;
         if self.json {
             return Ok(found.iter().try_for_each(|answer| print_json(answer.get().as_bytes()))?);
         }
@@ -158,8 +168,16 @@ impl History {
         }
         Ok(print(table(&rows))?)
     }
+}
 
-    fn search(&self, client: &Client) -> Result<Vec<Box<RawValue>>> {
+impl Filter {
+    /// Saved answers, newest first.
+    pub fn search(
+        &self,
+        client: &Client,
+        text: Option<&str>,
+        limit: usize,
+    ) -> Result<Vec<Box<RawValue>>> {
         #[derive(Deserialize)]
         struct Page {
             answers: Vec<Box<RawValue>>,
@@ -173,16 +191,15 @@ impl History {
         }
 
         let mut questions = HashSet::new();
-        let [text, by, status] = [&self.text, &self.by, &self.status]
-            .map(|filter| escaped(filter.as_deref().unwrap_or_default()));
+        let offset_min = utc_offset_min(text.unwrap_or_default(), TimeZone::system());
+        let [text, by, status] = [text, self.by.as_deref(), self.status.as_deref()]
+            .map(|filter| escaped(filter.unwrap_or_default()));
         let search = format!("/v1/queries?text={text}&asked_by={by}&status={status}");
-        let offset_min =
-            utc_offset_min(self.text.as_deref().unwrap_or_default(), TimeZone::system());
         let search = format!("{search}&utc_offset_min={offset_min}");
         let search = if self.latest { search + "&per_question=1&by_options=true" } else { search };
         let (mut found, mut next) = (Vec::new(), Some(u64::MAX));
-        while let Some(before) = next.filter(|_| found.len() < self.limit) {
-            let path = format!("{search}&before={before}&limit={}", self.limit - found.len());
+        while let Some(before) = next.filter(|_| found.len() < limit) {
+            let path = format!("{search}&before={before}&limit={}", limit - found.len());
             let page: Page = client.get(&path)?.success()?.json()?;
             for answer in page.answers {
                 let Asked { expression } = serde_json::from_str(answer.get())?;
@@ -265,11 +282,11 @@ impl Evidence {
         if let Some(file) = &self.late {
             files::write(file, &late::settle(&client, &self.id)?.body)?;
         }
-        if let Some(file) = &self.fleet {
-            files::write(
-                file,
-                &download(&format!("/v1/fleet?answer={}", escaped(&self.id)))?.body,
-            )?;
+        for (file, part) in [(&self.extract, "&extract=true"), (&self.fleet, "")] {
+            if let Some(file) = file {
+                let path = format!("/v1/fleet?answer={}{part}", escaped(&self.id));
+                files::write(file, &download(&path)?.body)?;
+            }
         }
         match &self.output {
             Some(file) => files::write(file, &evidence.body),

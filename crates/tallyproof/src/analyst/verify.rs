@@ -1,22 +1,21 @@
-use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use serde::{Deserialize, Serialize};
 use tallyproof_api::explain;
 use tallyproof_files as files;
-use tallyproof_registry::{Bytes, PublicKey, Registry};
-use tallyproof_sketch::{Answer, HostLists, HostState, LateRecord};
+use tallyproof_registry::{Bytes, Registry};
+use tallyproof_sketch::Evidence;
 
 use super::hunt::rows;
 use super::terminal::{
     DIM, GREEN, RED, YELLOW, harmless, paint, print, print_json, with_progress, wrap,
 };
-use super::{display, late, saved};
+use super::trust::{RETIRED, Signer, Verified, trusted_key};
+use super::{display, late, report, saved};
 
-/// Check an answer's evidence or a hunt's rows, offline
+/// Check a report, an answer's evidence or a hunt's rows, offline
 ///
 /// Checks every signature, and works out the count and status again. Exits with 0 if the evidence
 /// is valid, and 1 if it is rejected. That proves the matches that signed. It cannot prove that the
@@ -25,22 +24,28 @@ use super::{display, late, saved};
 /// Anyone can make a registry, and evidence that is valid under it. So give --fleet-key, or compare
 /// the key that is printed with the one that you know.
 #[derive(Args)]
-#[command(after_help = "Example:
-  tallyproof answer evidence ID --output evidence.json --fleet fleet.json
+#[command(after_help = "Examples:
+  tallyproof verify report.html --fleet-key HEX
+  tallyproof answer evidence ID --output evidence.json --extract fleet.json
   tallyproof verify evidence.json --fleet fleet.json --fleet-key HEX")]
 pub struct Verify {
-    /// The file from `tallyproof answer evidence`, `hunt export` or the console
+    /// The file from `tallyproof report`, `answer evidence`, `hunt export` or the console
     evidence: PathBuf,
-    /// The signed registry, from `tallyproof answer evidence --fleet` or /v1/fleet
+    /// The signed registry or this answer's extract of it, from `tallyproof answer evidence` or
+    /// /v1/fleet. A report has its own, and everything else needs this
     #[arg(long, value_name = "FILE")]
-    fleet: PathBuf,
+    fleet: Option<PathBuf>,
     /// Reject the evidence unless the fleet has used this key, which endorses any later one. If a key
     /// was stolen, give one from after the theft. Evidence that an earlier key signed is rejected
     #[arg(long, value_name = "HEX")]
     fleet_key: Option<Bytes<32>>,
     /// Also check the answer's late record, from `tallyproof answer evidence --late`
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", requires = "fleet")]
     late: Option<PathBuf>,
+    /// Check only a report's evidence, and not its words. Write the page that the evidence supports
+    /// to this file. This opens a report that another release has worded differently
+    #[arg(long, value_name = "FILE", conflicts_with = "fleet")]
+    redraw: Option<PathBuf>,
     /// List every host, store and relay that the answer names
     #[arg(long)]
     all: bool,
@@ -49,44 +54,23 @@ pub struct Verify {
     json: bool,
 }
 
-#[derive(Serialize)]
-struct Verified {
-    #[serde(flatten)]
-    answer: Answer,
-    fleet_key: Bytes<32>,
-    signed_by: Bytes<32>,
-    signer_retired: bool,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    late: Option<LateRecord>,
-}
-
-/// Evidence of every version has this.
-#[derive(Deserialize)]
-struct Dated {
-    registry_version: u32,
-}
-
 impl Verify {
     pub fn run(self) -> Result<ExitCode> {
+        let Some(fleet) = &self.fleet else { return self.run_on_report() };
         if rows::are_in(&self.evidence) {
-            match with_progress("Checking", || self.check_rows()) {
+            match with_progress("Checking", || self.check_rows(fleet)) {
                 Ok(proven) if self.json => print_json(&serde_json::to_vec(&proven)?)?,
                 Ok(proven) => print(proven.lines())?,
                 Err(error) => return Ok(reject(&error)),
             }
             return Ok(ExitCode::SUCCESS);
         }
-        match with_progress("Checking", || self.check()) {
+        match with_progress("Checking", || self.check(fleet)) {
             Ok(verified) if self.json => print_json(&serde_json::to_vec(&verified)?)?,
-            Ok(Verified { answer, fleet_key, signed_by, signer_retired, late }) => {
+            Ok(Verified { answer, signer, late, .. }) => {
                 let (id, witnesses) = (answer.id, answer.witnesses);
                 print([paint(GREEN, format!("Valid evidence for {id}: {witnesses} witnesses"))])?;
-                print([format!("Fleet key: {fleet_key}")])?;
-                print((signed_by != fleet_key).then(|| format!("Signed by: {signed_by}")))?;
-                let retired = "The key that signed is now retired. If it was stolen, the thief could have made this.";
-                print(signer_retired.then(|| paint(YELLOW, retired)))?;
-                let advice = "Any registry is trusted unless you give --fleet-key: check that this is yours.";
-                print(self.fleet_key.is_none().then(|| paint(DIM, advice)))?;
+                print(self.about_keys(&[signer]))?;
                 print(explain::basis(&answer).iter().flat_map(|text| wrap("", text.split(' '))))?;
                 print([String::new()])?;
                 print(saved::provenance(&answer))?;
@@ -98,85 +82,83 @@ impl Verify {
         Ok(ExitCode::SUCCESS)
     }
 
-    /// With the fleet key that is trusted.
-    fn registry(&self) -> Result<(Registry, Bytes<32>)> {
-        let registry = Registry::from_signed_json(&files::read(&self.fleet)?)
-            .with_context(|| self.fleet.display().to_string())?;
-        let (first, fleet_key) =
-            (registry.fleet_key.0, self.fleet_key.unwrap_or(registry.fleet_key.0));
-        ensure!(
-            registry.keys().have_used(PublicKey(fleet_key)),
-            "{} is the registry of another fleet, or is older than that key. Its first key is {first}",
-            self.fleet.display()
-        );
-        Ok((registry, fleet_key))
-    }
-
-    fn check_rows(&self) -> Result<rows::Proven> {
-        ensure!(self.late.is_none(), "a hunt has no late record");
-        let (registry, fleet_key) = self.registry()?;
-        rows::verify(&self.evidence, &registry, fleet_key)
-            .with_context(|| self.evidence.display().to_string())
-    }
-
-    fn check(&self) -> Result<Verified> {
-        let evidence = files::read(&self.evidence)?;
-        let (registry, fleet_key) = self.registry()?;
-        let answer = tallyproof_sketch::verify(&evidence, &registry)
-            .with_context(|| self.evidence.display().to_string())?;
-        let Dated { registry_version } = serde_json::from_slice(&evidence)?;
-        let (keys, signer) = (registry.keys(), registry.keys().in_version(registry_version).key);
-        // Dates prove nothing here, since whoever has a key can sign any.
-        let number =
-            |key| keys.rotations.iter().rposition(|it| it.key == key && it.since.is_some());
-        ensure!(
-            number(signer) >= number(PublicKey(fleet_key)),
-            "{} was signed by the retired key {}, which is older than --fleet-key. Give that key \
-             if you are sure that it was never stolen",
-            self.evidence.display(),
-            signer.0
-        );
-        let signer_retired = signer != keys.in_force().key;
-        let check_late = |file: &Path| {
-            check_late(file, (&evidence, registry_version), &answer, &registry)
-                .with_context(|| file.display().to_string())
+    fn run_on_report(&self) -> Result<ExitCode> {
+        let check = || {
+            let page = files::read_text(&self.evidence)?;
+            let checked = match self.redraw {
+                Some(_) => report::check_evidence(&page, self.fleet_key),
+                None => report::check_page(&page, self.fleet_key),
+            };
+            checked.with_context(named(&self.evidence))
         };
-        let late = self.late.as_deref().map(check_late).transpose()?;
-        Ok(Verified { answer, fleet_key, signed_by: signer.0, signer_retired, late })
+        let checked = match with_progress("Checking", check) {
+            Ok(checked) => checked,
+            Err(error) => return Ok(reject(&error)),
+        };
+        let contents = checked.contents();
+        let verdict = match &self.redraw {
+            None => format!("Valid report: {contents}. The page shows what its evidence supports."),
+            Some(file) => {
+                report::write(file, &checked)?;
+                let file = file.display();
+                format!(
+                    "Valid evidence for {contents}. The page was not checked: read {file} instead."
+                )
+            }
+        };
+        if self.json {
+            print_json(&serde_json::to_vec(&checked)?)?;
+        } else {
+            print([paint(GREEN, verdict)])?;
+            print(self.about_keys(&checked.signers()))?;
+            print(report::lines(&checked))?;
+        }
+        Ok(ExitCode::SUCCESS)
     }
+
+    fn about_keys(&self, signers: &[Signer]) -> Vec<String> {
+        let mut lines =
+            Vec::from_iter(signers.first().map(|it| format!("Fleet key: {}", it.fleet_key)));
+        for &Signer { fleet_key, signed_by, signer_retired, .. } in signers {
+            let is_news = signed_by != fleet_key || signers.len() > 1;
+            lines.extend(is_news.then(|| format!("Signed by: {signed_by}")));
+            lines.extend(signer_retired.then(|| paint(YELLOW, RETIRED)));
+        }
+        let advice =
+            "Any registry is trusted unless you give --fleet-key: check that this is yours.";
+        lines.extend(self.fleet_key.is_none().then(|| paint(DIM, advice)));
+        lines
+    }
+
+    fn check_rows(&self, fleet: &Path) -> Result<rows::Proven> {
+        ensure!(self.late.is_none(), "a hunt has no late record");
+        let registry =
+            Registry::from_signed_json(&files::read(fleet)?).with_context(named(fleet))?;
+        let fleet_key = trusted_key(registry.keys(), self.fleet_key).with_context(named(fleet))?;
+        rows::verify(&self.evidence, &registry, fleet_key).with_context(named(&self.evidence))
+    }
+
+    fn check(&self, fleet: &Path) -> Result<Verified> {
+        let evidence = files::read(&self.evidence)?;
+        ensure!(
+            !evidence.starts_with(b"<!doctype"),
+            "a report has its own registry: leave out --fleet"
+        );
+        let registry =
+            Evidence::read_registry(&files::read(fleet)?, &evidence).with_context(named(fleet))?;
+        trusted_key(registry.keys(), self.fleet_key).with_context(named(fleet))?;
+        let verified = Verified::check(&evidence, &registry, self.fleet_key)
+            .with_context(named(&self.evidence))?;
+        let Some(late) = &self.late else { return Ok(verified) };
+        verified.with_late(&files::read(late)?, &evidence, &registry).with_context(named(late))
+    }
+}
+
+fn named(file: &Path) -> impl FnOnce() -> String {
+    move || file.display().to_string()
 }
 
 fn reject(error: &anyhow::Error) -> ExitCode {
     anstream::eprintln!("{} {}", paint(RED.bold(), "rejected:"), harmless(&format!("{error:#}")));
     ExitCode::FAILURE
-}
-
-/// The evidence, of this version of the registry, must already have been checked.
-fn check_late(
-    file: &Path,
-    (evidence, registry_version): (&[u8], u32),
-    answer: &Answer,
-    registry: &Registry,
-) -> Result<LateRecord> {
-    let record = LateRecord::from_json(&files::read(file)?).context("this is not a late record")?;
-    ensure!(record.id == answer.id, "this is the late record of another answer, {}", record.id);
-    ensure!(record.closed, "this record was still open: download it again");
-    ensure!(record.signature.is_some(), "this record has no signature");
-    // Or a key that was stolen and retired could add to any later answer.
-    let signer = |version| registry.keys().in_version(version).key;
-    let is_by_an_earlier_key =
-        |version| version < registry_version && signer(version) != signer(registry_version);
-    ensure!(
-        record.is_signed_by(registry) && !record.registry_version.is_some_and(is_by_an_earlier_key),
-        "the fleet key did not sign this record, or the registry is older than the key that did"
-    );
-    let (lists, mut unheard) = (HostLists::from_evidence(evidence)?, HashSet::new());
-    for state in [HostState::Unheard, HostState::Dormant] {
-        unheard.extend(lists.get(registry, state)?.iter().flat_map(|it| it.named(registry).hosts));
-    }
-    for host in record.hosts() {
-        ensure!(unheard.remove(host), "{host:?} is named twice, or was not unheard in the answer");
-    }
-    ensure!(record.hosts().count() as u64 == record.heard, "`heard` does not fit the lists");
-    Ok(record)
 }

@@ -10,11 +10,13 @@ use serde::{Deserialize, Serialize};
 use tallyproof_ledger::Ledger;
 use tallyproof_protocol::Health;
 use tallyproof_registry::{Registry, RelayId, StoreId};
-use tallyproof_sketch::Offence;
+use tallyproof_sketch::{Evidence, Offence};
 use utoipa::{IntoParams, ToSchema};
 
+use super::answer_hosts::unreadable;
 use super::extract::{Admin, Path, Query, Reader};
 use super::members::unknown;
+use super::queries::no_answer;
 use super::replies::json_bytes;
 use crate::asking::sweeper::Sweeper;
 use crate::blocking::run_queued;
@@ -31,6 +33,9 @@ use crate::tables::{self, QUARANTINE};
 pub struct WhichRegistry {
     /// An answer's ID. One that came back from a kept store needs the registry of that store.
     answer: Option<String>,
+    /// Only the part that is needed to check that answer. Evidence before version 3 needs the whole.
+    #[serde(default)]
+    extract: bool,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -130,21 +135,37 @@ pub struct Lifted {
 
 /// Download the signed registry
 ///
-/// What `tallyproof verify` needs. It checks the evidence of every earlier version too.
+/// What `tallyproof verify` needs. The whole registry checks the evidence of every earlier version too.
 #[utoipa::path(get, path = "/v1/fleet", tag = "fleet", params(WhichRegistry),
     responses((status = 200, description = "The registry, at about 200 bytes a host.",
         body = Object)))]
 pub async fn registry(
     State(fleet): State<Arc<Fleet>>,
+    State(ledger): State<Ledger>,
     _: Reader,
-    Query(WhichRegistry { answer }): Query<WhichRegistry>,
+    Query(WhichRegistry { answer, extract }): Query<WhichRegistry>,
 ) -> Result<Response, Refusal> {
-    if let Some(answer) = answer
-        && let Some(KeptRegistry { registry, key: Some(key) }) = fleet.kept_with(&answer).await?
-    {
-        return Ok(json_bytes(run_queued(move || registry.to_signed_json(&key).into()).await));
+    let kept = match &answer {
+        Some(id) => fleet.kept_with(id).await?,
+        None if extract => return Err(Refusal::bad_request("`extract` needs an `answer`")),
+        None => None,
+    };
+    let kept = kept.and_then(|KeptRegistry { registry, key }| Some((registry, key?)));
+    if let Some(id) = answer.filter(|_| extract) {
+        let evidence = ledger.evidence_to_show(&id, ledger_deadline()).await?;
+        let evidence = evidence.ok_or_else(no_answer)?;
+        fleet.current().await;
+        let newest = fleet.newest();
+        let (registry, key) = kept.clone().unwrap_or((newest.registry, newest.secrets.in_force));
+        let made = run_queued(move || Evidence::extract_registry(&evidence, &registry, &key));
+        if let Some(json) = made.await.map_err(unreadable)? {
+            return Ok(json_bytes(json.into()));
+        }
     }
-    Ok(json_bytes(fleet.document().await))
+    Ok(json_bytes(match kept {
+        Some((registry, key)) => run_queued(move || registry.to_signed_json(&key).into()).await,
+        None => fleet.document().await,
+    }))
 }
 
 /// List relays and their state

@@ -9,7 +9,7 @@ use serde_json::json;
 use tallyproof_api::hunt_statement::{Findings, SignedMatch, SignedStatement, Statement};
 use tallyproof_api::hunts::{Hunt, HuntValues, HuntedState};
 use tallyproof_api::sensitive::first_read;
-use tallyproof_hunts::{Row, SIGNED_MATCHES};
+use tallyproof_hunts::{AND_MORE, Row, SIGNED_MATCHES};
 use tallyproof_ledger::Ledger;
 use tallyproof_registry::Registry;
 use tallyproof_sketch::values::{Order, Paging, canonical};
@@ -77,6 +77,7 @@ pub async fn sign(
             rotations: newest.registry.rotations.clone(),
             terms: json!(terms),
             matched: names(HuntedState::Matched, matches),
+            cleared: names(HuntedState::Cleared, SIGNED_MATCHES.min(hunt.cleared as usize)),
             pending: names(HuntedState::Pending, PENDING_NAMED),
             findings: (which.sensitive || !is_sensitive)
                 .then(|| findings(&ledger, &loaded, &registry, &hunt))
@@ -100,14 +101,16 @@ fn findings(
     let mut matches = Matches::new(ledger.clone(), Arc::clone(loaded), &counted)?;
     let mut signed = Vec::new();
     while (signed.len() as u64) < hunt.signed
-        && let Some(Row { host, value, error, proof, .. }) = matches.next_row(registry, &[])?
+        && let Some(Row { host, value, partial, error, proof, .. }) =
+            matches.next_row(registry, &[])?
     {
         let has_value = hunt.summary.select.is_some() && error.is_none();
+        let more = if partial { AND_MORE } else { "" };
         signed.extend(proof.map(|it| SignedMatch {
             host,
             agent: it.agent,
             key: registry.agents[it.agent.index()].key,
-            value: canonical(value.get()).filter(|_| has_value).unwrap_or_default(),
+            value: canonical(value.get()).filter(|_| has_value).unwrap_or_default() + more,
             signature: it.signature,
         }));
     }

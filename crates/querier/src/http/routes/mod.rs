@@ -19,6 +19,7 @@ mod hunt_statement;
 mod hunts;
 mod indicators;
 mod keys;
+mod known_matches;
 mod late;
 mod lists;
 mod made;
@@ -145,6 +146,7 @@ fn documented() -> OpenApiRouter<AppState> {
         )
         .routes(routes!(feeds::lists).layer(DefaultBodyLimit::max(feeds::MAX_BODY_BYTES)))
         .routes(routes!(monitors::history))
+        .routes(routes!(known_matches::export))
         .routes(routes!(monitors::test))
         .routes(routes!(hunts::list))
         .routes(routes!(hunts::show, hunts::begin, hunts::stop))

@@ -21,7 +21,7 @@ use crate::monitors::stored::KEPT_CHECKS;
 use crate::monitors::webhook::Webhooks;
 use crate::refusal::Refusal;
 
-const NAME: &str = "a monitor's name";
+pub(super) const NAME: &str = "a monitor's name";
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
