@@ -8,7 +8,7 @@
 
 **Fix.** A group value is read by a type of our own that gives no key a meaning, and one with a reserved key is shown as text. Saved answers are read in the same way, and listings and streams show their values as text too. The history no longer drops an answer without a word. An agent could also make `ask.py` reject an answer, by spelling a value in a second way, so that now merges spellings as the queriers do.
 
-**Test.** Both tests in `crates/tallyproof/tests/fleet/group_values.rs`. One plants an answer as 0.2.0 saved it. `test_no_spelling_of_a_value_makes_the_groups_look_wrong` in `examples/python/test_saved.py`.
+**Test.** Both tests in `crates/tallyproof/tests/fleet/group_values.rs`. One plants an answer as 0.2.0 saved it. `test_no_spelling_of_a_value_makes_the_groups_look_wrong` in `python/tests/test_saved.py`.
 
 **Cost.** Such a group has `cut: true` and a string for its value, also when `verify` works it out from old evidence. Saved bytes do not change.
 

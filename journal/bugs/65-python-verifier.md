@@ -8,7 +8,7 @@
 
 **Fix.** Where libsodium says no, ZIP-215's equation decides. The querier's signature is checked first, the sum over the scope stops when its terms vanish, and too much nesting is a rejection.
 
-**Test.** `test_a_point_of_small_order_in_a_signature_is_allowed_as_in_zip_215` and `test_a_file_that_nobody_signed_is_rejected_before_it_can_cost_anything` in `examples/python/test_saved.py`.
+**Test.** `test_a_point_of_small_order_in_a_signature_is_allowed_as_in_zip_215` and `test_a_file_that_nobody_signed_is_rejected_before_it_can_cost_anything` in `python/tests/test_saved.py`.
 
 **Cost.** An invalid signature takes some milliseconds to reject. Altered evidence is now rejected for its signature, whatever was altered.
 

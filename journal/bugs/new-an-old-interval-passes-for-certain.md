@@ -8,7 +8,7 @@
 
 **Fix.** There is a `likely_interval` only if `interval` allows for every absent host in scope. Without one, AT MOST is empty, in the console too.
 
-**Test.** `an_interval_that_assumed_chance_does_not_pass_for_one_that_is_certain` in `crates/sketch/tests/old_evidence.rs`. `examples/python/test_saved.py` no longer overlooks that field. `an_interval_that_assumes_chance_is_not_shown_as_the_most` in `crates/tallyproof/src/analyst/watch.rs` has the column.
+**Test.** `an_interval_that_assumed_chance_does_not_pass_for_one_that_is_certain` in `crates/sketch/tests/old_evidence.rs`. `python/tests/test_saved.py` no longer overlooks that field. `an_interval_that_assumes_chance_is_not_shown_as_the_most` in `crates/tallyproof/src/analyst/watch.rs` has the column.
 
 **Cost.** None.
 

@@ -10,6 +10,6 @@
 
 **Fix.** `parse` refuses those, and late records are read as strictly as evidence.
 
-**Test.** `test_the_command_rejects_a_file_that_can_be_read_in_two_ways` in `examples/python/test_saved.py`.
+**Test.** `test_the_command_rejects_a_file_that_can_be_read_in_two_ways` in `python/tests/test_saved.py`.
 
 **Cost.** None.

@@ -82,7 +82,7 @@ class FailoverTest(unittest.TestCase):
         self.assertEqual((line.reply, line.asked()), (SAVED, [0, 1, 2, 3, 4]))
         self.assertLess(line.time, 1.51)
 
-    def test_it_ends_within_five_seconds_if_all_are_frozen(self):
+    def test_a_question_ends_within_five_seconds_if_all_queriers_are_frozen(self):
         line = SimulatedLine(lambda *_: [])
         self.assertEqual((line.reply.failure, line.asked()), ("no querier replied within 5 s", [0, 1, 2, 3, 4]))
         self.assertLess(line.time, 5)
