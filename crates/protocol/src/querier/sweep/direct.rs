@@ -370,7 +370,7 @@ impl OpenSweep {
         if !fit(&due) {
             // Hosts that no answer needs must not crowd out the others.
             due.retain(|it| {
-                self.queries.iter().any(|query| !query.is_answered && query.waits_for(it.0))
+                self.queries.iter().any(|query| !query.is_answered && query.is_about(it.0))
             });
         }
         let fits = fit(&due);
@@ -382,7 +382,7 @@ impl OpenSweep {
             due.shuffle(rng);
             due.sort_by_cached_key(|&(part, seats, _)| {
                 let sparing =
-                    self.queries.iter().filter(|it| !it.is_answered && !it.waits_for(part));
+                    self.queries.iter().filter(|it| !it.is_answered && !it.is_about(part));
                 (sparing.count(), (seats & receipts.cut_off[part]).is_empty())
             });
             room = if is_final && !is_strained { room } else { 0 };

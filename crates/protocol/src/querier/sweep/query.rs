@@ -121,7 +121,11 @@ impl OpenQuery {
 
     /// Once most of the fleet has been heard, a query waits only for the parts that could match.
     pub fn waits_for(&self, part: usize) -> bool {
-        self.doubts_fleet || self.has_empty_scope || !self.request.scope.seats[part].is_empty()
+        self.doubts_fleet || self.is_about(part)
+    }
+
+    pub fn is_about(&self, part: usize) -> bool {
+        self.has_empty_scope || !self.request.scope.seats[part].is_empty()
     }
 
     /// An agent speaks only for its own host, so a match that its labels rule out is a failure.
