@@ -63,12 +63,13 @@ Lone questions show it better. They took 1.3 to 1.7 s with no fault. If the swee
 - Relays that hid from each sweeper in turn moved the role every 3 s for ever, where trials had backed off. The rest now triples.
 - A querier that came back from a freeze took the role again. Its last beat, which claimed more peers, had counted as a lead all the while.
 - A site that was cut off, and back within a question's time, could save as `suspect` what it had failed to hear.
+- A sweeper whose link passed pongs, and one reply in a hundred, looked sound and kept the role. A trial had caught that. A querier whose last sweep missed most of the running hosts now counts as deaf.
 
 ## Limits
 
 - A question can be over 0.8 s slower. The successor asks again over the path with no relay, whose replies are not copied, and a far store needs a round trip more. A sweeper that loses only the fleet takes 0.9 s to hand over.
 - The successor does not learn that the fleet was overloaded. Its first answers can then be `suspect` where its forerunner would have refused.
 - If the sweeper and its successor are lost together, or the successor has confirmed nothing for 0.4 s, relays may know of matches that the next sweeper does not. So they may in a monitor's check, which is not resumed. Only the path with no relay then keeps them from hiding those hosts.
-- A link that passes pings, and loses only the orders for some stores, no longer moves the role. Its answers are `suspect`.
+- A link that passes pings, and loses the orders or replies of under half of the hosts, no longer moves the role. Its answers are `suspect`.
 
 [merge-tests-of-the-service.md](merge-tests-of-the-service.md) lists the tests that were replaced.

@@ -2,6 +2,7 @@
 
 mod attacks;
 mod doubts;
+mod own_link;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 

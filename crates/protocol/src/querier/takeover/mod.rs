@@ -16,7 +16,11 @@ pub use self::{
     copies::{Copies, Opening},
     reach::Reach,
 };
-use self::{heir::Heir, reach::Pongs, testator::Testator};
+use self::{
+    heir::Heir,
+    reach::{Hearing, Pongs},
+    testator::Testator,
+};
 use super::{Event, Querier};
 use crate::{Time, succession::Roles};
 
@@ -31,6 +35,7 @@ pub struct Takeover {
     testator: Testator,
     heir: Heir,
     pongs: Pongs,
+    hearing: Hearing,
 }
 
 impl Querier {

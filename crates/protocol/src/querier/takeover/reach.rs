@@ -17,13 +17,15 @@ const IN_TIME_FOR_PINGS: u64 = 6;
 const PINGS_WEIGHED: f32 = 10.0;
 /// A link that loses a fifth each way loses 13% of the pings.
 const CONGESTED_PERCENT: u8 = 30;
+/// So many hosts can be lost with one store, which says nothing of the querier.
+const FEW_HOSTS: usize = 32;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reach {
     /// Counts of `stores` can be compared only within one version.
     pub registry_version: u32,
     pub stores: usize,
-    /// Whether its sweeps have heard nobody, although its pings may pass.
+    /// Whether its sweeps have heard nobody, or missed most hosts, although its pings may pass.
     pub is_deaf: bool,
     pub top_relays: usize,
     /// Of the pings to the median top relay. A few relays can thus neither fake a bad link nor mask one.
@@ -36,10 +38,19 @@ pub struct Reach {
 #[derive(Default)]
 pub struct Pongs(BTreeMap<RelayId, (u8, f32)>);
 
+/// A link can pass pongs, which are short, and lose most replies.
+#[derive(Default)]
+pub struct Hearing {
+    /// When the last own sweep that was looked at began.
+    swept_at: Option<Time>,
+    misses_most: bool,
+}
+
 impl Querier {
     /// Like [`Self::ping`], and says how the earlier pings have fared.
     pub fn gauge_reach(&mut self, now: Time, out: &mut Outbox) -> Reach {
         self.takeover.heir.forget_old(now);
+        self.gauge_hearing();
         let (registry, pongs) = (&self.topology.registry, &self.takeover.pongs.0);
         let is_top =
             |id: &RelayId| registry.relays.get(id.index()).is_some_and(|it| it.parents.is_empty());
@@ -54,7 +65,7 @@ impl Querier {
         let reach = Reach {
             registry_version: registry.version,
             stores: self.stores_with_a_route(),
-            is_deaf: self.fleet.pings.is_deaf(),
+            is_deaf: self.fleet.pings.is_deaf() || self.takeover.hearing.misses_most,
             top_relays,
             is_congested: top_relays > 0
                 && losses.first().is_some_and(|&it| it > CONGESTED_PERCENT),
@@ -63,6 +74,22 @@ impl Querier {
         self.takeover.pongs = Pongs(pongs);
         self.ping(out);
         reach
+    }
+
+    /// Only its own sweep shows that a querier misses most hosts. Any saved answer can show that they
+    /// are there, and until one has, this querier vouches that the next sweeper's trouble is the fleet's.
+    fn gauge_hearing(&mut self) {
+        let (fleet, hearing) = (&self.fleet, &mut self.takeover.hearing);
+        let excused = fleet.absences.switched_off.len() + fleet.absences.away.len();
+        let [missed, running] = [fleet.last_heard.silent.len(), self.topology.members.len()]
+            .map(|it| it.saturating_sub(excused));
+        let misses_most = missed > FEW_HOSTS.max(running / 2);
+        match fleet.own_sweep {
+            Some(began) if hearing.swept_at.replace(began) < Some(began) => {
+                hearing.misses_most = misses_most && !fleet.overload.explains(began);
+            }
+            _ => hearing.misses_most &= misses_most,
+        }
     }
 
     /// Takes a pong that was authentic and new.
