@@ -24,14 +24,14 @@ All are in `tests/interface/forwarding.rs`, except the last two, which are in `s
 | `a_new_leader_never_says_that_dark_stores_are_heard` | `a_new_sweeper_never_says_that_dark_stores_are_heard` |
 | `a_new_leader_never_says_that_hosts_are_on_which_fell_silent_after_the_last_answer` | `a_new_sweeper_never_says_that_hosts_are_on_which_fell_silent_after_the_last_answer` |
 
-The tests in `late.rs`, `progress.rs` and `own_trouble.rs` find the sweeper in the same way, and keep their names.
+The tests in `late.rs`, `progress.rs` and `own_trouble.rs` find the sweeper in the same way, and keep their names. Those in `monitors.rs` and `monitor_health.rs` that killed the leader now kill the sweeper with it, as does `bench --kill-querier`. `check` aims at the two in turn.
 
 ## Changed, since no group is estimated any more
 
 | Test | Before | Now |
 |---|---|---|
-| `a_census_or_groups_that_lack_hosts_fail_the_benchmark` | Some groups were counted and some estimated. Hidden hosts broke the promise about estimates | Over 100 groups are counted and named. With hidden hosts, every answer is wrong |
-| The chart of `--by low` in `census.rs` | It said that it was an estimate | It has the three exact counts |
+| `a_census_or_groups_that_lack_hosts_fail_the_benchmark` | Some groups were counted and some estimated. Hidden hosts broke the promise about estimates | Over 100 groups are counted and named. With hidden hosts, every answer is wrong. A refusal, which a starved machine once gave, is no answer |
+| The chart of `--by low` in `census.rs` | It said that it was an estimate | It has the three counts, and each range allows for the hosts on which `low` failed |
 
 ## The judges
 
@@ -39,6 +39,7 @@ The tests in `late.rs`, `progress.rs` and `own_trouble.rs` find the sweeper in t
 - In the scoreboard, killing the sweeper no longer skips the wait for a successor. So `fleet/`'s scene of a new sweeper is harder than it was.
 - `check` verifies evidence that names a newer registry at the end of its run, since the queriers now make versions by themselves.
 
-## No longer expected to fail
+## Known bugs
 
-- `witnesses_outlast_bursts_on_the_only_honest_route`
+- `a_store_of_thousands_on_dsl_is_swamped_in_no_term` now passes in all its 32 terms, and is no longer expected to fail. Its twin with the direct path open still is.
+- `witnesses_outlast_bursts_on_the_only_honest_route` came to pass on its own draw, and failed on 6 of 19 others. It now demands 40 draws, and is still expected to fail.
