@@ -350,7 +350,11 @@ impl OpenSweep {
     fn request_witnesses(&mut self, now: Time) {
         // Hosts that are far behind their neighbours are still waited for, but most have crashed.
         let flows = self.awaited.iter().map(|&part| &self.flows[part]);
-        let flows = flows.filter(|it| it.heard == 0 || now - it.news_at < TUNING.wary_patience);
+        let flows = flows.filter(|it| match it.heard {
+            // The last witnesses are then here by the time that a silent part is given up.
+            0 => now + self.median_trip < it.news_at + TUNING.long_patience,
+            _ => now - it.news_at < TUNING.wary_patience,
+        });
         let coming: usize = flows.map(|it| it.expected.len()).sum();
         let share = self.heard as f64 / (self.heard + coming).max(1) as f64;
         let shares = Vec::from_iter(self.queries.iter().map(|query| {
