@@ -11,7 +11,7 @@ import itertools
 import json
 import re
 from collections import Counter, defaultdict
-from collections.abc import Container, Iterator
+from collections.abc import Callable, Container, Iterator
 from math import inf
 from typing import Any
 
@@ -22,6 +22,7 @@ from .questions import ERROR, MATCH
 from .world import World
 
 Trials = Iterator[tuple[float, str] | None]
+Check = Callable[["Audit"], Trials]
 
 KEPT, PROMISES = None, []
 DEADLINE_S = 5
@@ -36,11 +37,11 @@ FREED_DISK_REJOINS_S = 10
 LATE_HOST_IS_TAKEN_S = 10
 LATE_RECORD_CLOSES_S = 15
 PROGRESS_EVERY_S = 0.2
-WAITS = "replies missing_hosts slow_hosts small_count silent_stores direct_path witnesses deadline".split()
+WAITS = "replies missing_hosts slow_hosts small_count silent_stores direct_path witnesses values deadline".split()
 RESTORE_IS_FOLLOWED_S = 30  # By the registry, for the hosts that enrolled or were revoked since the backup.
 
 
-def promise(number, title, may_fail=0.0):
+def promise(number: str, title: str, may_fail: float = 0.0) -> Callable[[Check], Check]:
     """`may_fail` is the share of trials that the promise itself allows to fail."""
     return lambda check: PROMISES.append((number, title, may_fail, check)) or check
 
@@ -67,7 +68,7 @@ def may_rightly_fail(answer: Answer, host: str, lacking: Container[str]) -> bool
         or answer.period.may_have_clone(host)
         or answer.period.may_have_older_disk(host)
         or "indicators" in answer.where
-        or questions.is_costly(answer.where)
+        or (questions.is_too_costly(answer.where) and MATCH in answer.truth[host])
         or (bool(answer.lists) and host in lacking)
     )
 
@@ -813,13 +814,28 @@ def groups_are_right(a):
         }
         for host in values.keys() & answer.period.possible.keys():
             values[host].add("")  # It may have no fresh reading yet.
-        groups = {questions.value_of_group(answer.group_by, group): group for group in answer.groups}
+        saved = protocol.saved_groups(answer.evidence)
         wrong = [
-            f"{it['host']} signed {it['value']}"
+            f"{it['host']} signed another value than {saved[it['agent']][1]}"
             for it in answer.evidence["witnesses"]
-            if questions.value_of_witness(answer.group_by, it) not in values.get(it["host"], {""})
+            if saved.get(it["agent"], (0, None))[1]
+            and protocol.fingerprint(answer.evidence, saved[it["agent"]][1]) != it["fingerprint"]
         ]
-        for value in groups.keys() | (set().union(*values.values()) if answer.groups_exact else set()):
+        unnamed = {}
+        for agent, (group, value) in saved.items():
+            host = answer.registry["agents"][agent]["host"]
+            if value is None:  # Its hosts failed after their receipts.
+                unnamed[group] = unnamed.get(group, values[host]) & values.pop(host)
+            elif questions.value_as_saved(answer.group_by, value) not in values[host]:
+                wrong.append(f"{host} has {value}")
+        if not all(unnamed.values()) or len(unnamed) != (answer.unnamed_groups or 0):
+            wrong.append("the unnamed groups are wrong")
+        if answer.status == "verified" and not answer.groups_exact and not any("" in it for it in values.values()):
+            wrong.append("the groups are not exact")
+        named = (group for group in answer.groups if not group.get("unnamed"))
+        groups = {questions.value_of_group(answer.group_by, group): group for group in named}
+        lists_all = answer.groups_exact and not answer.other_groups
+        for value in groups.keys() | (set().union(*values.values()) if lists_all else set()):
             least, most = sum(it == {value} for it in values.values()), sum(value in it for it in values.values())
             group = groups.get(value, {"count": 0, "interval": [0, 0]})
             if (
@@ -830,7 +846,8 @@ def groups_are_right(a):
                 and group["interval"][1] < least
             ):
                 wrong.append(f"{value} has {group['count']} {group['interval']} for {least}")
-        if answer.groups_exact and sum(group["count"] for group in answer.groups) != answer.count:
+        shown = answer.groups + [answer.other_groups] * (len(answer.groups) >= 100 and bool(answer.other_groups))
+        if answer.groups_exact and sum(group["count"] for group in shown) != answer.count:
             wrong.append("the groups do not add up")
         yield unless(not wrong, answer.t, lambda: f"{answer} by {answer.group_by}: {some(wrong)}")
 
@@ -1137,17 +1154,29 @@ def one_path_is_enough(a):
     return a.due_when(lambda ask, period: period.queriers_were_calm and relay_faults(a, period))
 
 
+def convicted_in(answer: Answer) -> set[str]:
+    proofs = answer.evidence["proofs"] if answer.evidence else ()
+    return {answer.registry["relays"][proof["report"]["relay"]]["name"] for proof in proofs}
+
+
+def forgers(a: Audit, since: float, until: float) -> set[str]:
+    """The relays that signed lies in this time, or had done so and were not yet let back in."""
+    notes = (note for note in a.world.notes("hostile_relays") if note["began"] <= until and since <= note["t"])
+    return {relay for note in notes for relay, mode in note["modes"].items() if mode in ("forge", "replay", "frame")}
+
+
 @promise("D29", "no honest relay is proven or quarantined")
 def nobody_is_framed(a):
     for answer in a.answers:
+        proven = {it["relay"] for it in answer.named_relays if it["proven"]} | convicted_in(answer)
         yield unless(
-            not any(it["proven"] for it in answer.named_relays),
+            proven <= forgers(a, answer.t, answer.period.b),
             answer.t,
             lambda: f"{answer} names {answer.named_relays}",
         )
-    for call in a.finals("/v1/quarantine"):
+    for call in (call for call in a.calls if (call["method"], call["path"]) == ("GET", "/v1/quarantine")):
         yield unless(
-            not a.world.json(call["reply"]).get("relays"),
+            {it["relay"] for it in a.world.json(call["reply"]).get("relays", [])} <= forgers(a, call["t"], call["t1"]),
             call["t"],
             lambda: f"{call['querier']} has a relay in quarantine",
         )
@@ -1210,7 +1239,7 @@ def two_can_be_down(a):
 
 
 @promise(
-    "D36", f"a leader that dies, freezes, is cut off or reaches no store is replaced within {NEW_LEADER_WITHIN_S} s"
+    "D36", f"a leader or sweeper that dies, freezes or is cut off is replaced within {NEW_LEADER_WITHIN_S} s"
 )
 def leaders_are_replaced(a):
     waits = []
@@ -1220,7 +1249,7 @@ def leaders_are_replaced(a):
         if others and period.reaches_every_store(others[0]):
             waits.append(
                 min(
-                    a.world.first_status(it, note["t"], lambda status: status["leader"] not in (None, old))
+                    a.world.first_status(it, note["t"], lambda status: status[note["role"]] not in (None, old))
                     for it in others
                 )
                 - note["t"]
@@ -1850,7 +1879,7 @@ def streams_are_saved(a):
     for line in a.stream("answers", "answer"):
         saved = a.by_id.get(line["id"])
         # An answer that its asker was told is not saved may turn up later, and the stream leaves out sensitive groups.
-        may_differ = ["saved"] + ["groups", "groups_exact", "warnings"] * (line.get("group_by") == "pin")
+        may_differ = ["saved"] + ["groups", "groups_exact", "unnamed_groups", "warnings"] * (line.get("group_by") == "pin")
         shown = lambda body: {name: value for name, value in body.items() if name not in may_differ}
         yield unless(
             saved and saved.saved_at and line["saved"] and shown(line) == shown(saved.body),

@@ -17,7 +17,8 @@ import traceback
 
 from . import questions
 from .changes import Rewording
-from .fleet import PATCHES, in_parallel, make_disk, wait_until
+from .fleet import PATCHES, ROLES_OF_QUERIERS, Node, in_parallel, make_disk, wait_until
+from .hunting import hunt_for_a_while
 from .network import ROUTER
 
 QUESTIONS_A_MINUTE = 190  # Races, repeats, failing over and the scenes add half as many again.
@@ -65,6 +66,7 @@ class Clients:
         self.numbers = itertools.count()
         self.saved, self.keyed, self.live_tokens, self.revoked_tokens, self.extra_hosts = [], [], [], [], []
         self.with_unheard_hosts = set()
+        self.read_at_the_end: list[str] = []
         self.followers, self.is_over = {}, threading.Event()
         self.followers_disk, self.admins_rest, self.admins_at_work = fleet.dir / "followed", False, set()
 
@@ -99,6 +101,7 @@ class Clients:
         self.spawn(self.plant_outbreaks, random.Random(f"{fleet.seed} outbreaks"))
         self.spawn(self.enrol_and_revoke, random.Random(f"{fleet.seed} enrolment"))
         self.spawn(self.keep_rewording, random.Random(f"{fleet.seed} changes"))
+        self.spawn(self.keep_hunting, random.Random(f"{fleet.seed} hunts"))
         for work, per_second in [
             (self.ask_something, QUESTIONS_A_MINUTE / 60),
             (self.ask_for_progress, 0.25),
@@ -146,7 +149,7 @@ class Clients:
 
     @contextlib.contextmanager
     def without_admins(self):
-        """No token, host or named question changes meanwhile, except by the scene."""
+        """No token, host, hunt or named question changes meanwhile, except by the scene."""
         self.admins_rest = True
         wait_until(lambda: not self.admins_at_work, 300)
         try:
@@ -158,6 +161,11 @@ class Clients:
         rewording = Rewording(self.fleet)
         while not self.stopping.wait(rng.uniform(0, 1)):
             self.as_admin(rewording.step, rng)
+
+    def keep_hunting(self, rng: random.Random) -> None:
+        while not self.stopping.wait(rng.uniform(2, 8)):
+            name = f"short-{next(self.numbers)}"
+            self.as_admin(lambda rng: self.read_at_the_end.extend(hunt_for_a_while(self.fleet, name, rng)), rng)
 
     def pick_querier(self, rng):
         """Any of the five, dead or alive, but half of the time one that has just restarted or got its disk back."""
@@ -199,7 +207,9 @@ class Clients:
             self.spawn(read)
 
     def ask_for_progress(self, rng: random.Random) -> None:
-        querier, body = self.pick_querier(rng), questions.draw(rng, self.fleet)
+        self.ask_for_a_stream(self.pick_querier(rng), questions.draw(rng, self.fleet))
+
+    def ask_for_a_stream(self, querier: Node, body: dict) -> None:
         self.keep(self.fleet.call(querier, "POST", "/v1/queries", body, "fay", accept="text/event-stream").json)
 
     def ask_with_patience(self, rng: random.Random) -> None:
@@ -430,13 +440,14 @@ class Clients:
         while not self.is_over.wait(0.1):
             began, life = time.time(), querier.started_at
             ready = self.fleet.call(querier, "GET", "/readyz", connection=connection, recorded=False).status
-            leader = ready and self.fleet.call(
-                querier, "GET", "/v1/status", connection=connection, recorded=False
-            ).json.get("leader")
-            if (now := (ready, leader or None, life)) != last:
-                self.record.add(
-                    "status", t=began, t1=time.time(), querier=querier.name, readyz=ready, leader=leader or None
-                )
+            status = (
+                self.fleet.call(querier, "GET", "/v1/status", connection=connection, recorded=False).json
+                if ready
+                else {}
+            )
+            roles = {role: status.get(role) for role in ROLES_OF_QUERIERS}
+            if (now := (ready, roles, life)) != last:
+                self.record.add("status", t=began, t1=time.time(), querier=querier.name, readyz=ready, **roles)
                 last = now
 
     def watch_for_stalls(self):
@@ -453,7 +464,7 @@ class Clients:
             def do_POST(self):
                 body, status = self.rfile.read(int(self.headers["Content-Length"])), 500 if rng.random() < 0.1 else 204
                 record.add(
-                    "webhook",
+                    "hunt_call" if self.path == "/hunt" else "webhook",
                     status=status,
                     body=body.decode(),
                     **{name: self.headers[f"webhook-{name}"] for name in ("id", "timestamp", "signature")},
@@ -549,6 +560,7 @@ class Clients:
         def read_all(querier):
             connection = fleet.connect(querier)
             tables = [f"/v1/{name}" for name in ("fleet", "tokens", "monitors", "quarantine", "keys")]
+            tables += self.read_at_the_end
             for path in tables + [f"/v1/queries/{answer}{part}" for answer in answers for part in ("", "/evidence")]:
                 fleet.call(querier, "GET", path, purpose=purpose, connection=connection)
             for answer in answers & self.with_unheard_hosts:

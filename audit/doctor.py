@@ -8,6 +8,7 @@ BROKEN, with more failures than before.
 import json
 import multiprocessing
 import re
+from collections.abc import Callable
 from datetime import UTC, datetime
 
 from . import check
@@ -16,9 +17,10 @@ from .changes import PATH
 from .history import hash_of
 
 LIES, TRUE = [], {}
+Lie = Callable[["Doctor"], None]
 
 
-def lie(*numbers):
+def lie(*numbers: str) -> Callable[[Lie], Lie]:
     return lambda tell: LIES.append((tell, numbers)) or tell
 
 
@@ -156,7 +158,8 @@ def a_witness_is_from_another_query(d):
 @lie("B7", "D15")
 def a_hidden_fifth_is_verified(d):
     hidden = [answer for answer, _ in d.a.hiding(0.2, 1)]
-    for answer in [hidden[0], *hidden[5::5]]:
+    silenced = next(it for it in hidden if sum(map(it.period.was_silent, it.scope)) >= 10)
+    for answer in [silenced, *hidden[5::5]]:
         d.change_answer(answer, status="verified")
 
 
@@ -284,9 +287,8 @@ def a_running_host_is_away(d):
 
 @lie("D18")
 def a_hidden_outbreak_is_verified(d):
-    d.change_answer(
-        next(ask.answer for ask in d.a.asks if ask.purpose == "known_outbreak" and ask.answer), status="verified"
-    )
+    answers = (ask.answer for ask in d.a.asks if ask.purpose == "known_outbreak" and ask.answer)
+    d.change_answer(next(it for it in answers if it.status != "verified"), status="verified")
 
 
 @lie("D19")

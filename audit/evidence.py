@@ -5,6 +5,7 @@ It does not check the registry's own signature, whose layout is not on that page
 queriers.
 """
 
+import base64
 import hashlib
 import json
 import math
@@ -13,7 +14,10 @@ import zlib
 from nacl.bindings import crypto_shorthash_siphash24, crypto_sign_open
 from nacl.exceptions import BadSignatureError
 
+from .questions import compact
+
 STATES = "matched", "failed", "unheard", "away", "switched_off", "not_asked", "dormant"
+NO_FINGERPRINT = "00" * 8
 VERDICT_BYTES = {"no_match": b"\0", "match": b"\1", "error": b"\2", "lacking": b"\3"}
 
 
@@ -99,13 +103,40 @@ def terms_of(evidence: dict) -> bytes:
 def seal(witness, evidence):
     where, group_by, terms = evidence["where"], evidence.get("group_by"), terms_of(evidence)
     salt, verdict, where = bytes.fromhex(witness["salt"]), VERDICT_BYTES[witness["verdict"]], where.encode()
-    if group_by is None:
+    if witness.get("fingerprint", NO_FINGERPRINT) == NO_FINGERPRINT:
         return sha256(b"tallyproof seal v1", salt, verdict, where, terms)[:16]
-    padded = witness["value"].encode().ljust(64, b"\0")
     question = be32(len(where)) + where + group_by.encode() + terms
-    digest = sha256(b"tallyproof seal v2", salt, verdict, padded, question)[:16]
-    mask = hashlib.sha512(b"tallyproof value v1" + salt + digest).digest()
-    return b"\xff" * 8 + digest + bytes(a ^ b for a, b in zip(padded, mask))
+    return sha256(b"tallyproof seal v3", salt, verdict, bytes.fromhex(witness["fingerprint"]), question)[:16]
+
+
+def saved_groups(evidence: dict) -> dict[int, tuple[int, str | None]]:
+    """Each match's group, and the value of that unless it is unnamed. Empty if no groups are saved."""
+    if "groups" not in evidence:
+        return {}
+    matches, values = sorted(sets_of(evidence)["matched"]), dict(enumerate(evidence["groups"]["values"]))
+    planes = zlib.decompress(base64.b64decode(evidence["groups"]["hosts"]))
+    numbers = (int.from_bytes(planes[at :: len(matches)], "little") for at in range(len(matches)))
+    return {agent: (group, values.get(group)) for agent, group in zip(matches, numbers)}
+
+
+def fingerprint(evidence: dict, value: str) -> str:
+    digest = sha256(b"tallyproof query v1", bytes.fromhex(evidence["query"]))
+    return sha256(b"tallyproof fingerprint v1", digest, value.encode())[:8].hex()
+
+
+def witnesses_fit_groups(evidence: dict) -> bool:
+    """Rule 10. No agent here is too old to send a value."""
+    witnesses, group_by, groups = evidence["witnesses"], evidence.get("group_by"), saved_groups(evidence)
+    if group_by in (None, "store", "region"):
+        return "groups" not in evidence and all(it.get("fingerprint") == (group_by and NO_FINGERPRINT) for it in witnesses)
+    values, unnamed = evidence["groups"]["values"], evidence["groups"]["unnamed"]
+    prints = {group: fingerprint(evidence, value) for group, value in enumerate(values)} | {None: NO_FINGERPRINT}
+    signed = [(groups.get(it["agent"], [None])[0], it["fingerprint"]) for it in witnesses]
+    return (
+        {group for group, _ in groups.values()} == set(range(len(values) + unnamed))
+        and all(prints.setdefault(group, its) == its for group, its in signed)
+        and len(set(prints.values())) == len(prints)
+    )
 
 
 def bad_witnesses(evidence, registry):
@@ -124,6 +155,34 @@ def bad_witnesses(evidence, registry):
         )
 
     return [witness["host"] for witness in evidence["witnesses"] if not is_valid(witness)]
+
+
+def convicts(proof: dict, registry: dict) -> bool:
+    """Rule 9: the relay signed the report, and one of its witnesses is false."""
+    report, digests = proof["report"], list(map(bytes.fromhex, [proof["query_digest"], *proof.get("later_digests", [])]))
+    body, keys, has_forgery = b"".join(digests) + be32(report["relay"]), b"", False
+    for at, witness in enumerate(report["witnesses"]):
+        key, claim = registry["agents"][witness["agent"]]["key"], be32(witness["agent"]) + bytes.fromhex(witness["seal"])
+        body, keys = body + claim + bytes.fromhex(witness["signature"]), keys + bytes.fromhex(key)
+        message = b"tallyproof witness v1" + digests[min(at, len(digests) - 1)] + claim
+        has_forgery |= not is_signed(key, message, witness["signature"])
+    name = b"tallyproof report v3" + bytes([len(digests) - 1]) if digests[1:] else b"tallyproof report v2"
+    return has_forgery and is_signed(registry["relays"][report["relay"]]["key"], name + body + keys, report["signature"])
+
+
+def is_row_signed(row: dict, registry: dict) -> bool:
+    """A hunt's row, by docs/hunts.md."""
+    text = lambda it: be32(len(it.encode())) + it.encode()
+    proof, hunt, agent = row["proof"], row["proof"]["hunt"], registry["agents"][row["proof"]["agent"]]
+    terms = sha256(
+        b"tallyproof hunt v1" + bytes.fromhex(hunt["nonce"]) + hunt["started_s"].to_bytes(8, "big"),
+        text(hunt["where"]) + text(hunt["select"] or "") + be32(hunt["since_s"] or 0),
+        *(text(it["name"]) + be32(it["version"]) + bytes.fromhex(it["digest"]) for it in hunt["lists"]),
+    )
+    value = compact(row["value"]) if hunt["select"] and "error" not in row else ""
+    value += "+" * row.get("partial", False)
+    message = b"tallyproof hunt match v1" + terms + be32(proof["agent"]) + sha256(value.encode())
+    return agent["host"] == row["host"] and is_signed(agent["key"], message, proof["signature"])
 
 
 def is_too_silent(group, unheard_ppm):
@@ -179,7 +238,7 @@ def status_of(evidence, signed, withheld, not_awaited):
         return "suspect"
     if (
         not evidence["complete"]
-        or (evidence["version"] >= 4 and scope["heard"] == 0 and absent(scope) + coverage.get("dormant_in_scope", 0) > 0)
+        or (scope["heard"] == 0 and absent(scope) + coverage.get("dormant_in_scope", 0) > 0)
         or coverage.get("registry_incomplete")
         or mostly_failed(coverage, evidence["reads_indicators"])
         or not_awaited > (0 if matched <= 512 else (signed + withheld + not_awaited) / 20)
@@ -206,7 +265,7 @@ def examine(evidence, registry):
         if not holds:
             broken.append(f"rule {number}")
 
-    rule(1, evidence["version"] in (3, 4) and is_signed_by_fleet(evidence, b"tallyproof evidence v1", registry))
+    rule(1, evidence["version"] == 5 and is_signed_by_fleet(evidence, b"tallyproof evidence v1", registry))
     rule(
         3,
         all(
@@ -260,12 +319,13 @@ def examine(evidence, registry):
         len(sampled & sets["matched"]) >= min(matched, 512)
         and len(sampled - sets["matched"]) >= min(fleet["heard"] - matched, 88),
     )
-    rule(9, not evidence["proofs"])  # Every relay here is honest, so no proof can be true.
+    rule(9, all(convicts(proof, registry) for proof in evidence["proofs"]))
 
     m = sum(witness["verdict"] == "match" for witness in witnesses)
     has_count = fleet["heard"] > 0 or absent(fleet) == 0
     status = status_of(evidence, m, len(withheld), len(others["not_awaited"] & sets["matched"]))
-    rule(10, (evidence["count"], evidence["status"]) == (matched if has_count else None, status))
+    rule(10, witnesses_fit_groups(evidence))
+    rule(11, (evidence["count"], evidence["status"]) == (matched if has_count else None, status))
 
     def scaled(signed, limit):
         return rounded(signed * (len(members) / max(sum(it <= limit for it in rank.values()), 1)))
@@ -284,8 +344,6 @@ def examine(evidence, registry):
     most = matched + min(likely + coverage["in_unheard_stores"], absent(scope)) + coverage["failed_in_scope"]
     most = len(members) if is_restored else most + coverage.get("dormant_in_scope", 0)
     failed, noes = coverage["failed"], sum(witness["verdict"] == "no_match" for witness in witnesses)
-    if evidence["version"] == 3:
-        failed, noes = 0, len(witnesses) - m
     answer = {
         name: evidence.get(name) for name in ("id", "where", "group_by", "asked_at", "answered_at", "unheard_stores")
     } | {
@@ -310,8 +368,15 @@ def examine(evidence, registry):
         "witnesses": len(witnesses),
         "hosts": sorted(witness["host"] for witness in witnesses if witness["verdict"] == "match"),
     }
-    if evidence["version"] >= 4:
-        answer |= {"in_scope": scope, "dormant": dormant, "unregistered": strangers}
-        answer |= {name: evidence.get(name) for name in ("since_s", "lists", "waited_for", "patience_ms")}
-        answer["certain"] = status == "verified" and answer["interval"] == [matched, matched]
+    answer |= {"in_scope": scope, "dormant": dormant, "unregistered": strangers}
+    answer |= {name: evidence.get(name) for name in ("since_s", "lists", "waited_for", "patience_ms")}
+    answer["certain"] = status == "verified" and answer["interval"] == [matched, matched]
+    if "groups" in evidence:
+        answer["groups_exact"] = (
+            has_count
+            and evidence["complete"]
+            and not is_restored
+            and not mostly_failed(coverage, evidence["reads_indicators"])
+            and not any(value[0] in "gGfo" for value in evidence["groups"]["values"])
+        )
     return broken, bad_witnesses(evidence, registry), answer

@@ -20,15 +20,17 @@ from math import inf
 from pathlib import Path
 from typing import Any
 
-from . import progress
+from . import hostile, progress
 from .network import Network, shell
 from .questions import HOSTILE_VALUES
+from .sites import site_of
 
 # Both are far shorter than by default, so that hosts can become away, and links be repaired, within a run.
 CHECK_IN_S, KEEPALIVE_S = 30, 5
 REGIONS = "north", "south", "east", "west"
 PATCHES = "7.1", "7.2", "7.2", "7.9", "7.10", "7.11"
 ROLES = "pos", "pos", "pos", "kiosk", "office", "server"
+ROLES_OF_QUERIERS = "leader", "sweeper"
 MARKER, STORE_WITHOUT_SCANS = "track2-dump", "s02"
 CONTAINER_HOST = "s02-h01"  # It sees every node's process and network, as a host of many containers would.
 DISK_BYTES = 2 << 30
@@ -120,7 +122,7 @@ class Node:
         script = '{ [ ! -e /etc/machine-id ] || mount --bind "$0" /etc/machine-id; } && exec "$@"'
         return ["ip", "netns", "exec", self.name, "sh", "-c", script, self.machine_id, *command]
 
-    def start(self, disk="own"):
+    def start(self, disk="own", hostile_mode=None):
         if self.is_running:
             return
         if disk in ("old", "undone", "empty"):
@@ -132,14 +134,19 @@ class Node:
             if self.role == "agent"
             else [self.fleet.bin / "tallyproof", self.role]
         )
+        config, stdin = self.home / f"{self.role}.toml", subprocess.DEVNULL
+        program += ["--config", config]
+        if hostile_mode:
+            program = [self.fleet.bin / "tallyproof-lab", "node", self.name]
+            self.orders, stdin = hostile.orders(config, hostile_mode)
         self.told, self.is_paused, self.ended, self.started_at = None, False, threading.Event(), time.time()
-        self.fleet.record.add("start", node=self.name, disk=disk)
+        self.fleet.record.add("start", node=self.name, disk=disk, **({"hostile": hostile_mode} if hostile_mode else {}))
         with self.log.open("a") as log:
             self.process = (start_alone if self.role == "agent" and self.name != CONTAINER_HOST else subprocess.Popen)(
-                self.on_machine(*self._with_own_clock(), *program, "--config", self.home / f"{self.role}.toml"),
+                self.on_machine(*self._with_own_clock(), *program),
                 env=self.fleet.env,
                 cwd=self.fleet.dir,
-                stdin=subprocess.DEVNULL,
+                stdin=stdin,
                 stdout=log,
                 stderr=log,
             )
@@ -223,9 +230,9 @@ class Node:
 
 
 class Fleet:
-    def __init__(self, binaries, directory, logs, record, seed):
+    def __init__(self, binaries, directory, logs, record, seed, has_sites: bool):
         self.bin, self.dir, self.logs, self.record, self.seed = binaries, directory, logs, record, seed
-        self.network = Network(record)
+        self.network = Network(record, has_sites)
         self.faketime = next(
             path
             for folder in ("/usr/lib*", "/usr/lib*/*")
@@ -348,6 +355,7 @@ class Fleet:
             f"{self.network.addresses[relay.name]}:7442",
             "--dir",
             relay.home,
+            *["--zone", site_of(relay.name)] * self.network.has_sites,
             token="carrier",
             on=relay,
         )
@@ -375,7 +383,8 @@ class Fleet:
             own = re.split(r"(?m)^\[facts", config.read_text())[0]
             new = config.with_suffix(".new")  # The agent may be starting.
             new.write_text(
-                f'{own}[facts]\ndirectory = "{self.dir}/facts/{host.name}"\n[facts.indicators]\n'
+                f'{own}[facts]\ndirectory = "{self.dir}/facts/{host.name}"\n'
+                f'history = "{self.dir}/seen/{host.name}"\n[facts.indicators]\n'
                 f"enabled = {json.dumps('infected' in self.facts[host.name])}\npaths = "
                 f'["{self.dir}/files/{host.name}"]\n'
             )
@@ -544,9 +553,9 @@ class Fleet:
     def all_ready(self):
         return all(map(self.is_ready, self.queriers))
 
-    def leader(self):
-        """The leader, or any querier if none is named within a few seconds."""
-        return self.nodes.get(wait_until(lambda: self.get("/v1/status").get("leader"), 3), self.queriers[0])
+    def leader(self, role: str = "leader"):
+        """The ledger's leader or the sweeper, or any querier if none is named within a few seconds."""
+        return self.nodes.get(wait_until(lambda: self.get("/v1/status").get(role), 3), self.queriers[0])
 
     def layout(self):
         """The top relays, and each store's relays with their parents."""

@@ -9,6 +9,7 @@ The checker reads nothing else. Where something takes time, `t` is when it began
 | facts     | a host's facts were replaced                                                                      |
 | start     | a node's process was started, on its `own` disk, or one that is `old`, `empty`, `damaged`,        |
 |           | `restored` from a backup, or `undone`, which is one from before a restore                         |
+|           | A relay that lies has its `hostile` mode                                                          |
 | signal    | it was sent KILL, TERM, STOP or CONT                                                              |
 | exit      | it ended: its status, whether it was `told` to, and the end of its standard error                 |
 | cut, mend | the network began or ceased to drop all packets, or all UDP, from some nodes to others            |
@@ -22,8 +23,9 @@ The checker reads nothing else. Where something takes time, `t` is when it began
 | http      | a request to a querier, and its reply. A `status` of 0 means that none came                       |
 |           | If it asked for a stream, `progress` has the events, or is null if the reply was plain            |
 | cli       | a run of the command line, its exit code and its output                                           |
-| status    | a querier's readiness, or the leader that it names, has changed                                   |
+| status    | a querier's readiness, or the leader or sweeper that it names, has changed                        |
 | webhook   | a call to our receiver, and the status that it was given                                          |
+| hunt_call | the same, from a hunt                                                                             |
 | followed  | all that `tallyproof follow` wrote to its files                                                   |
 | text      | a body, under the hash by which other lines refer to it. So equal hashes mean equal bytes         |
 | stall     | the recorder itself was not run for this long, so the machine was starved                         |
@@ -32,6 +34,7 @@ The checker reads nothing else. Where something takes time, `t` is when it began
 
 import hashlib
 import json
+import lzma
 import threading
 import time
 
@@ -65,7 +68,7 @@ def hash_of(data):
 def load(path):
     """The events in order of time, and the bodies by their hashes."""
     events, texts = [], {}
-    with open(path) as file:
+    with (lzma.open if str(path).endswith(".xz") else open)(path, "rt") as file:
         for event in map(json.loads, file):
             if event["kind"] == "text":
                 texts[event["hash"]] = event["text"]

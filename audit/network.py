@@ -11,6 +11,8 @@ import subprocess
 import threading
 import time
 
+from . import sites
+
 ROUTER = "10.0.0.1"
 LOSS_PERCENT = 20
 ANYONE = "*"
@@ -25,8 +27,8 @@ def shell(*command, stdin=None):
 
 
 class Network:
-    def __init__(self, record):
-        self.record, self.lock = record, threading.Lock()
+    def __init__(self, record, has_sites: bool):
+        self.record, self.lock, self.has_sites = record, threading.Lock(), has_sites
         self.addresses, self.on_lan, self.cuts, self.cuts_made = {ANYONE: "0.0.0.0/0"}, {ANYONE}, {}, 0
         shell("mount", "-t", "tmpfs", "none", "/run")  # For `ip netns`. The mount is private to this run.
         shell("ip", "-batch", "-", stdin=f"link set lo up\naddress add {ROUTER}/32 dev lo\n")
@@ -52,6 +54,9 @@ class Network:
                 chain cuts {{ type filter hook forward priority 1\n}}
             }}\n""",
         )
+        if has_sites:
+            shell("ip", "-batch", "-", stdin=sites.start_delay())
+            shell("sysctl", "-w", *(f"net.ipv4.conf.{it}.rp_filter=0" for it in ("all", sites.DEVICE)))
 
     def add_lan(self, name, prefix):
         """In a cut, a LAN's name stands for its uplink."""
@@ -90,6 +95,8 @@ class Network:
         self.addresses[name] = address
         if lan:
             self.on_lan.add(name)
+        elif self.has_sites and name.startswith("q"):
+            shell("ip", "-batch", "-", stdin=sites.routes(name, address))
 
     def cut(self, senders, receivers, udp_only=False, both_ways=True, direct_only=False):
         """Drops packets from the senders to the receivers until `mend` is given the number that this returns."""

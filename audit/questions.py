@@ -35,6 +35,7 @@ COSTLY = [
     f"{NINE}.all(a, {NINE}.all(b, host != string(a * b)))",
     "[host]" + ".map(x, [x,x,x,x])" * 10 + ".all(x, x == x)",
 ]
+OVER_BUDGET = COSTLY[0], COSTLY[2]
 
 
 def version(text):
@@ -59,6 +60,7 @@ TESTS = [
 ]
 GROUPS = {name: lambda facts, name=name: facts[name] for name in ("store", "region", "role", "patch", "scanner", "pin")}
 GROUPS["disk_free / 25"] = lambda facts: facts["disk_free"] // 25
+GROUPS["ticket"] = lambda facts: facts["ticket"]
 HOSTILE_GROUPS = {
     "label": lambda facts: facts["label"],
     '{"a": region, "$serde_json::private::RawValue": 1}': lambda facts: {
@@ -100,50 +102,48 @@ def greatest_age(where, group_by):
 
 
 def group_value(group_by, facts):
-    """As a witness gives it: JSON, or empty if `group_by` fails."""
+    """As a group gives it: JSON, or empty if `group_by` fails."""
     try:
         if group_by in HOSTILE_GROUPS:
-            return as_shown(as_signed(compact(HOSTILE_GROUPS[group_by](facts)).encode()))
+            return as_shown(compact(HOSTILE_GROUPS[group_by](facts)))
         return json.dumps(GROUPS[group_by](facts))
     except KeyError:
         return ""
-
-
-def as_signed(whole: bytes) -> str:
-    """The text that a host signs for this JSON, which holds no SHA-256."""
-    if 64 < len(whole) <= 16 << 10:
-        return whole[:51].decode(errors="ignore") + "\x03" + hashlib.sha256(whole).hexdigest()[:12]
-    return whole[:64].decode(errors="ignore")
 
 
 def compact(value):
     return json.dumps(value, sort_keys=True, separators=(",", ":"), ensure_ascii=False)
 
 
-def as_shown(signed):
-    """The group of a hostile value, from the text that a host signed. One that was cut is shown as a string."""
-    try:
-        text = compact(json.loads(signed))
-        return "cut " + text if re.search(r'"\$serde_json::private::\w+":', text) else text
-    except ValueError:
-        return signed and "cut " + signed.removeprefix('"')
+def as_shown(text):
+    """The group of a hostile value, from its JSON. One that was cut is shown as a string."""
+    is_string = text.startswith('"')
+    whole = (json.loads(text) if is_string else text).encode()
+    if len(whole) > 1024:
+        return "cut " + whole[:1024].decode(errors="ignore") + hashlib.sha256(whole).hexdigest()[:32]
+    return "cut " + text if not is_string and re.search(r'"\$serde_json::private::\w+":', text) else text
 
 
-def value_of_witness(group_by, witness):
-    return as_shown(witness["value"]) if group_by in HOSTILE_GROUPS else witness["value"]
+def value_as_saved(group_by: str, saved: str) -> str:
+    """From one of the `values` in evidence."""
+    kind, text = saved[0], saved[2:]
+    if kind in "SJf":
+        return text and "cut " + text
+    value = text if kind == "s" else json.loads(text)
+    return as_shown(compact(value)) if group_by in HOSTILE_GROUPS else json.dumps(value)
 
 
 def value_of_group(group_by, group):
     if group.get("failed"):
         return ""
     if group_by in HOSTILE_GROUPS:
-        digest = "\x03" + group["digest"] if "digest" in group else ""
-        return "cut " + group["value"] + digest if group.get("cut") else compact(group["value"])
+        return "cut " + group["value"] + group.get("digest", "") if group.get("cut") else compact(group["value"])
     return json.dumps(group["value"])
 
 
-def is_costly(where):
-    return any(test in where for test in COSTLY)
+def is_too_costly(where):
+    """Whether it runs out of steps, on a host that no earlier test rules out."""
+    return any(test in where for test in OVER_BUDGET)
 
 
 def draw(rng, fleet):
@@ -174,7 +174,7 @@ def draw(rng, fleet):
     )
     body = {"where": where}
     if rng.random() < 0.2:
-        body["group_by"] = rng.choice([name for name in GROUPS if name != "pin"])
+        body["group_by"] = rng.choice([name for name in GROUPS if name not in ("pin", "ticket")])
     if rng.random() < 0.2:
         body["timeout_ms"] = rng.choice([1, 500, 1000, 2000, 3000, 60_000])
     return body

@@ -16,7 +16,7 @@ def record(binaries, directory, options, say):
     # The nodes' disks are in memory, so that other work on this machine's disk cannot slow them. They vanish with the
     # run.
     subprocess.run(["mount", "-t", "tmpfs", "none", machines], check=True)
-    fleet = Fleet(binaries, machines, logs, Recorder(directory / "history.jsonl"), options.seed)
+    fleet = Fleet(binaries, machines, logs, Recorder(directory / "history.jsonl"), options.seed, options.sites)
     try:
         fleet.build(stores=20, hosts=options.hosts, relays=options.relays)
         say(f"{len(fleet.queriers)} queriers, {len(fleet.relays)} relays and {len(fleet.hosts)} agents are running")

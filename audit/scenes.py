@@ -23,6 +23,7 @@ from .fleet import (
     CLOCK_IS_READ_S,
     KEEPALIVE_S,
     MARKER,
+    ROLES_OF_QUERIERS,
     STORE_WITHOUT_SCANS,
     Node,
     empty,
@@ -36,10 +37,25 @@ RECOVER_WITHIN_S = 60
 HOUR, DAY = 3600, 86400
 JUMPS = 5 * HOUR, -5 * HOUR, 2 * DAY, -2 * DAY, 400 * DAY  # Longer than any run, so that the checker can undo them.
 QUERIER_SCENES, FLEET_SCENES, WHOLE_SCENES, OPERATOR_SCENES = [], [], [], []
+Scene = Callable[..., None]
+OPENING_SCENES: list[Scene] = []
+SCENES: dict[str, Scene] = {}
 
 
-def among(scenes):
-    return lambda scene: scenes.append(scene) or scene
+def among(scenes: list[Scene]) -> Callable[[Scene], Scene]:
+    return lambda scene: scenes.append(scene) or SCENES.setdefault(scene.__name__, scene)
+
+
+def also_at_the_sweeper(scene: Scene) -> Scene:
+    """Adds a scene in which the sweeper takes the place of the ledger's leader, in the name too."""
+
+    def twin(s: "Stage") -> None:
+        s.role = "sweeper"
+        scene(s)
+
+    twin.__name__ = scene.__name__.replace("leader", "sweeper")
+    among(QUERIER_SCENES)(twin)
+    return scene
 
 
 class Stage:
@@ -48,6 +64,7 @@ class Stage:
     def __init__(self, fleet, clients, rng, reserved=()):
         self.fleet, self.clients, self.rng = fleet, clients, rng
         self.queriers, self.hosts = fleet.queriers, [host for host in fleet.hosts if host not in reserved]
+        self.role = "leader"
         self.harmed, self.cuts, self.wrong_clocks, self.troubled = [], [], [], []
 
     def hold(self, least, most=None):
@@ -129,15 +146,20 @@ class Stage:
     def note(self, about, **fields):
         self.fleet.record.add("note", about=about, **fields)
 
-    def leader(self, must_be_replaced=False):
-        """Also asks a few questions, so that they are at different stages when the leader is harmed."""
-        leader = self.fleet.leader()
+    def leader(self, must_be_replaced=False, role: str | None = None):
+        """Also asks a few questions, so that they are at different stages when the leader is harmed. It must be
+        replaced in the role that is given, or else in each that it has."""
+        holders = {it: self.fleet.leader(it) for it in ([role] if role else ROLES_OF_QUERIERS)}
+        leader = holders[role or self.role]
         for querier in self.rng.choices(self.queriers, k=3):
             self.clients.spawn(self.clients.ask, querier, {"where": f"ticket < {self.rng.randrange(1000)}"}, "cat")
             self.hold(0.005, 0.04)
-        if must_be_replaced:
-            self.note("leader_must_be_replaced", node=leader.name)
+        for it in (it for it in holders if must_be_replaced and holders[it] is leader):
+            self.note("leader_must_be_replaced", node=leader.name, role=it)
         return leader
+
+    def leader_and_sweeper(self) -> set[Node]:
+        return {self.fleet.leader(), self.leader(role="sweeper")}
 
     def peers(self, *queriers):
         return self.rng.sample([querier for querier in self.queriers if querier not in queriers], 5 - len(queriers))
@@ -187,6 +209,7 @@ class Stage:
 
 
 @among(QUERIER_SCENES)
+@also_at_the_sweeper
 def leader_is_killed(s):
     leader = s.leader(must_be_replaced=True)
     s.kill(leader)
@@ -195,8 +218,9 @@ def leader_is_killed(s):
 
 
 @among(QUERIER_SCENES)
+@also_at_the_sweeper
 def leader_is_killed_during_a_burst(s):
-    leader = s.fleet.leader()
+    leader = s.fleet.leader(s.role)
     for number in range(30):
         s.clients.spawn(
             s.clients.ask,
@@ -211,12 +235,14 @@ def leader_is_killed_during_a_burst(s):
 
 
 @among(QUERIER_SCENES)
+@also_at_the_sweeper
 def leader_is_paused(s):
     s.pause(s.leader(must_be_replaced=True))
     s.hold(4, 8)
 
 
 @among(QUERIER_SCENES)
+@also_at_the_sweeper
 def leaders_stutter(s):
     for _ in range(4):
         s.pause(s.leader())
@@ -226,6 +252,7 @@ def leaders_stutter(s):
 
 
 @among(QUERIER_SCENES)
+@also_at_the_sweeper
 def leader_is_isolated(s):
     leader = s.leader(must_be_replaced=True)
     s.cut([leader], s.rng.choice([s.peers(leader), set(s.everyone()) - {leader}]))
@@ -234,6 +261,7 @@ def leader_is_isolated(s):
 
 
 @among(QUERIER_SCENES)
+@also_at_the_sweeper
 def leader_is_cut_from_its_peers_one_way(s):
     leader = s.leader(must_be_replaced=True)
     s.cut(*s.rng.sample([[leader], s.peers(leader)], 2), both_ways=False)
@@ -241,6 +269,7 @@ def leader_is_cut_from_its_peers_one_way(s):
 
 
 @among(QUERIER_SCENES)
+@also_at_the_sweeper
 def leader_is_cut_from_some_peers(s):
     leader = s.leader()
     s.cut([leader], s.peers(leader)[: s.rng.randint(1, 3)])
@@ -248,9 +277,10 @@ def leader_is_cut_from_some_peers(s):
 
 
 @among(QUERIER_SCENES)
+@also_at_the_sweeper
 def leader_keeps_only_the_peer_that_is_asked(s):
     """That peer passes questions on to a leader that never learns of its successor."""
-    leader = s.fleet.leader()
+    leader = s.fleet.leader(s.role)
     kept, *others = s.peers(leader)
     s.cut([leader], others)
     for number in range(6):
@@ -260,27 +290,28 @@ def leader_keeps_only_the_peer_that_is_asked(s):
 
 
 @among(QUERIER_SCENES)
-def leader_is_cut_from_every_top_relay(s):
+def sweeper_is_cut_from_every_top_relay(s):
     top, _ = s.fleet.layout()
-    s.cut([s.leader(must_be_replaced=True)], top, udp_only=True)
+    s.cut([s.leader(True, "sweeper")], top, udp_only=True)
     s.hold(5, 8)
 
 
 @among(QUERIER_SCENES)
-def leader_is_cut_from_every_top_relay_one_way(s):
+def sweeper_is_cut_from_every_top_relay_one_way(s):
     top, _ = s.fleet.layout()
-    s.cut(*s.rng.sample([[s.leader(must_be_replaced=True)], top], 2), udp_only=True, both_ways=False)
+    s.cut(*s.rng.sample([[s.leader(True, "sweeper")], top], 2), udp_only=True, both_ways=False)
     s.hold(5, 8)
 
 
 @among(QUERIER_SCENES)
-def leader_can_send_to_only_one_top_relay(s):
+def sweeper_can_send_to_only_one_top_relay(s):
     top, _ = s.fleet.layout()
-    s.cut([s.leader()], s.rng.sample(top, len(top) - 1), udp_only=True, both_ways=False)
+    s.cut([s.leader(role="sweeper")], s.rng.sample(top, len(top) - 1), udp_only=True, both_ways=False)
     s.hold(5, 8)
 
 
 @among(QUERIER_SCENES)
+@also_at_the_sweeper
 def leader_and_its_successor_fail(s):
     s.kill_or_pause(s.leader())
     s.hold(1, 2)
@@ -289,7 +320,8 @@ def leader_and_its_successor_fail(s):
 
 
 @among(QUERIER_SCENES)
-def two_queriers_fail_at_once(s):
+@also_at_the_sweeper
+def the_leader_and_another_fail_at_once(s):
     leader = s.leader(must_be_replaced=True)
     s.kill_or_pause(leader, s.peers(leader)[0])
     s.hold(5, 7)
@@ -316,6 +348,7 @@ def all_five_are_killed(s):
 
 
 @among(QUERIER_SCENES)
+@also_at_the_sweeper
 def four_restart_while_the_leader_is_paused(s):
     leader = s.leader()
     s.pause(leader)
@@ -333,11 +366,13 @@ def leader_returns_alone(s, disk):
 
 
 @among(QUERIER_SCENES)
+@also_at_the_sweeper
 def leader_returns_on_an_old_disk(s):
     leader_returns_alone(s, "old")
 
 
 @among(QUERIER_SCENES)
+@also_at_the_sweeper
 def leader_returns_on_an_empty_disk(s):
     leader_returns_alone(s, "empty")
 
@@ -381,6 +416,7 @@ def queriers_restart_in_turn(s):
 
 
 @among(QUERIER_SCENES)
+@also_at_the_sweeper
 def the_leaders_clock_jumps(s):
     """Perhaps another's too, and perhaps the leader then restarts."""
     leader = s.leader()
@@ -415,14 +451,15 @@ def a_revoked_admin_waits_for(s, querier, harm):
 
 
 @among(QUERIER_SCENES)
+@also_at_the_sweeper
 def the_leaders_disk_fills(s):
-    leader = s.fleet.leader()
+    leader = s.fleet.leader(s.role)
     a_revoked_admin_waits_for(s, leader, lambda: (s.leader(), s.fill(leader), s.hold(7, 9)))
 
 
 @among(QUERIER_SCENES)
 def a_disk_is_emptied_under_a_running_querier(s):
-    querier = s.rng.choice([s.fleet.leader(), s.peers()[0]])
+    querier = s.rng.choice([*map(s.fleet.leader, ROLES_OF_QUERIERS), s.peers()[0]])
 
     def harm():
         s.trouble(querier, "emptied")
@@ -637,7 +674,7 @@ def a_disk_is_cloned(s, while_frozen=False, kills_the_leader=False):
         original.resume()
     if kills_the_leader:
         s.keep_asking(1, [f'"{copy.name}" in alerts'])
-        s.kill(s.fleet.leader())
+        s.kill(*set(map(s.fleet.leader, ROLES_OF_QUERIERS)))
     s.keep_asking(8, [f'"{copy.name}" in alerts'])
     if not is_exact:
         fleet.enrol_host(copy, purpose="name_taken")
@@ -729,11 +766,11 @@ def groups_have_hostile_values(s):
 
 
 @among(WHOLE_SCENES)
-def leader_reaches_only_a_top_relay_that_cannot_reach_one_store(s):
+def sweeper_reaches_only_a_top_relay_that_cannot_reach_one_store(s):
     top, stores = s.fleet.layout()
     kept, *others = s.rng.sample(top, len(top))
     s.cut([kept], stores[s.stores_holding(0)[0]], udp_only=True)
-    s.cut([s.leader()], others, udp_only=True)
+    s.cut([s.leader(role="sweeper")], others, udp_only=True)
     s.hold(5, 8)
 
 
@@ -745,7 +782,7 @@ def hosts_answer_late(s: Stage) -> None:
         s.pause(*hosts)
         s.keep_asking(s.rng.uniform(5, 8))
         if is_last:
-            s.kill_or_pause(s.leader())
+            s.kill_or_pause(*s.leader_and_sweeper())
         in_parallel(Node.resume, hosts)
         s.hold(4)
 
@@ -793,7 +830,7 @@ def relays_hide_a_known_outbreak(s, cures_the_rest=False):
         if cures_the_rest:
             s.fleet.set_alert(hosts[4:], alert, False)
         s.keep_asking(3, wordings, "known_outbreak")
-        s.kill(s.leader())
+        s.kill(*s.leader_and_sweeper())
         s.keep_asking(4, wordings[::-1], "known_outbreak")
         s.hold(1)
     s.fleet.set_alert(hosts, alert, False)
@@ -806,7 +843,7 @@ def relays_hide_a_known_outbreak_as_the_rest_is_cured(s):
 
 @among(WHOLE_SCENES)
 def relays_hide_a_few_matches_and_the_leader_is_killed(s: Stage) -> None:
-    relays_hide_new_matches(s, lambda where: (s.keep_asking(4, [where]), s.kill(s.leader())))
+    relays_hide_new_matches(s, lambda where: (s.keep_asking(4, [where]), s.kill(*s.leader_and_sweeper())))
 
 
 @among(OPERATOR_SCENES)
@@ -847,10 +884,9 @@ def keys_are_rotated(s):
     if fleet.cli("keys", "rotate", "--no-wait").status == 0:
         began = time.time()
         s.hold(0.5, 3)
-        leader = s.leader()
-        s.kill(leader)
+        s.kill(*(both := s.leader_and_sweeper()))
         s.hold(2)
-        leader.start()
+        in_parallel(Node.start, both)
         has_ended = lambda keys: keys.get("state") == "settled" and keys["fleet_key"] != before["fleet_key"]
         s.note(
             "rotation",
@@ -889,13 +925,13 @@ def infected_hosts_enrol(s: Stage) -> None:
         host.start()
         s.fleet.hosts.append(host)
         if is_last:
-            s.kill(s.fleet.leader())
+            s.kill(*set(map(s.fleet.leader, ROLES_OF_QUERIERS)))
         s.keep_asking(2, [f'"{alert}" in alerts', f'store == "{s.fleet.store_of[host.name]}" && "{alert}" in alerts'])
 
 
 @among(OPERATOR_SCENES)
 def agents_crash_after_the_leaders_clock_was_ahead(s):
-    s.set_clocks(5 * HOUR, s.leader())
+    s.set_clocks(5 * HOUR, *s.leader_and_sweeper())
     s.keep_asking(4)
     s.put_clocks_right()
     s.kill(*s.rng.sample(s.hosts, 4))
@@ -1081,7 +1117,6 @@ def a_host_expires_and_comes_back_infected(s: Stage) -> None:
 
 # By the act before which each begins, with the number of hosts that it keeps to itself.
 LONG_SCENES = {12: (two_hosts_die_and_one_is_hidden_for_long, 3), 24: (a_host_expires_and_comes_back_infected, 1)}
-SCENES = {scene.__name__: scene for scene in QUERIER_SCENES + FLEET_SCENES + WHOLE_SCENES + OPERATOR_SCENES}
 
 
 class Director:
@@ -1098,6 +1133,7 @@ class Director:
 
         if self.only:
             yield from itertools.cycle([[SCENES[name] for name in act.split("+")] for act in self.only.split(",")])
+        yield from ([scene] for scene in OPENING_SCENES)
         querier, fleet, whole, operator = map(deck, (QUERIER_SCENES, FLEET_SCENES, WHOLE_SCENES, OPERATOR_SCENES))
         while True:
             for decks in [querier], [fleet], [querier, fleet], [whole], [querier], [operator]:
@@ -1131,7 +1167,7 @@ class Director:
         does harm."""
         stage = Stage(self.fleet, self.clients, self.rng)
         stage.hold(2)  # The queriers were just paused, so the lead may be moving.
-        stage.set_clocks(-2 * DAY, self.fleet.leader())
+        stage.set_clocks(-2 * DAY, *set(map(self.fleet.leader, ROLES_OF_QUERIERS)))
         stage.hold(CLOCK_IS_READ_S)
         self.clients.start()
         self.settle()
@@ -1140,7 +1176,7 @@ class Director:
     def run(self, seconds, say):
         """For so many seconds, or else until every scene has been played."""
         began, unplayed = time.time(), set(re.split("[,+]", self.only) if self.only else SCENES)
-        for number, act in enumerate(self.acts()):
+        for number, act in enumerate(self.acts(), -len(OPENING_SCENES)):
             if time.time() - began > seconds if seconds else not unplayed:
                 break
             unplayed -= {scene.__name__ for scene in act}

@@ -10,6 +10,7 @@ only where the fault was sure.
 import bisect
 import functools
 import json
+import re
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -26,6 +27,7 @@ CRASHED_AGENT_ANSWERS_S = 15  # It waits for a sweep, or for 10 s without word f
 NOTICE_IS_SAVED_S = 1
 CLONE_IS_FORGOTTEN_S = 120
 AGENTS_LEARN_RELAYS_S = 60
+EXTRA_PATH_LINGERS_S = 15  # Its end waits up to 10 s for a version of the registry, and a sweep then runs for 5 s.
 SIGNAL_S = 0.05
 
 WRONG_DATES_S = 8  # After a clock is put right: it is read within 2 s, and a question then runs for up to 5 s.
@@ -34,7 +36,7 @@ TROUBLES = "full", "emptied", "replaced"
 
 @dataclass
 class Fault:
-    how: str  # KILL, TERM, STOP, died, unborn, cut, or one of TROUBLES
+    how: str  # KILL, TERM, STOP, died, unborn, cut, hostile, or one of TROUBLES
     possibly_from: float
     surely_from: float
     ended: float = inf
@@ -79,6 +81,7 @@ class World:
         self.json, self.during = functools.cache(self._json), functools.cache(lambda a, b: Period(self, a, b))
         self._read_faults(events)
         self._read_troubles()
+        self._read_hostile_relays()
         self._read_clocks()
         self._read_cuts()
         self._read_facts()
@@ -172,6 +175,13 @@ class World:
                 back = self.first_status(name, back, lambda status: status["readyz"] == 200)
             self.troubles.append((name, Fault(event["how"], t, next(replaced, inf), ended, back)))
             self.faults[name].append(self.troubles[-1][1])
+
+    def _read_hostile_relays(self) -> None:
+        """No path through one is sure, and nor is it sure to hide anything."""
+        for start in (it for it in self.events["start"] if it.get("hostile")):
+            name, t = start["node"], start["t"]
+            ended = next((it["t"] for it in self.events["exit"] if it["node"] == name and it["t"] > t), inf)
+            self.faults[name].append(Fault("hostile", t, inf, ended, ended))
 
     def _read_clocks(self):
         """Each time that a clock was wrong: the node, by how much, and from when until when. That excuses nothing."""
@@ -299,6 +309,27 @@ class World:
         first, last = max(bisect.bisect(times, a - AGENTS_LEARN_RELAYS_S) - 1, 0), bisect.bisect(times, b + 15)
         return [self._paths_in(at) for at in range(first, max(last, first + 1))]
 
+    @functools.cached_property
+    def extra_paths(self) -> list[tuple[str, str | None, float, float]]:
+        """By the audit log: a store and a relay, or a relay and None for the queriers, and from when until when."""
+        lines = {
+            line: None
+            for call in self.events["http"]
+            if call["purpose"] == "final" and call["path"].startswith("/v1/streams/audit") and call["status"] == 200
+            for line in self.texts[call["reply"]].split("\n")
+            if re.search(r'"path\.(add|end)"', line)
+        }
+        entries = [json.loads(line)["audit"] for line in lines]
+        changes = [
+            (it["action"], re.match(r"\w+ (\S+) to (?:the queriers|(\w+))", it["subject"]).groups(), self.when(it["at"]))
+            for it in entries
+        ]
+        return [
+            (*ends, t, next((later[2] for later in changes[at:] if later[:2] == ("path.end", ends)), inf))
+            for at, (action, ends, t) in enumerate(changes)
+            if action == "path.add"
+        ]
+
     def scenes_at(self, t):
         """For examples: the scenes of the act that began last."""
         settled = max((it["t1"] for it in self.events["settled"] if it["t1"] < t), default=0)
@@ -402,6 +433,9 @@ class Period:
     def _hides(self, store):
         """The last relays of the store to which some path may have been whole at some time."""
         paths = set.union(*(layout.get(store, set()) for layout in self._layouts))
+        for start, end, since, until in self.world.extra_paths:  # On one of these, a relay is both top and last.
+            if since <= self.b and self.a <= until + EXTRA_PATH_LINGERS_S:
+                paths |= {(low, low) for _, low in paths if low == start} | ({(end, end)} if start == store else set())
         return {
             low
             for top, low in paths

@@ -1,0 +1,1 @@
+"""The audit. See README.md."""
