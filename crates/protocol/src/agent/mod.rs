@@ -430,7 +430,10 @@ impl Agent {
             Request::Text(_) => &mut open.texts[from],
             _ => &mut open.receipts[from],
         };
-        let copies = allowance.take(now - open.opened_at, stamp, copies)?;
+        let copies = match asker.via {
+            Via::Relay(_) => allowance.take(now - open.opened_at, stamp, copies)?,
+            Via::Querier(..) => allowance.take_for_querier(now - open.opened_at, stamp, copies)?,
+        };
         let asker = Asker { copies, ..asker };
         match request {
             // A host that has used up its polls takes it that its neighbours have too. Without
