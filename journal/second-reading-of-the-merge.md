@@ -1,19 +1,19 @@
 # A second reading of the merge
 
-A model that wrote none of the merge read it. The rule was that every test which passed before passes unchanged, or has a successor as strict. It listed the tests on both sides with a script, and read each hunk that removes or changes a line of a test, a test's helper or a lab's judge. Of 2,563 tests, 88 have lost their names. No test that passed is now expected to fail, or ignored.
+A model that wrote none of the merge read it. The rule was that every test which passed before passes unchanged, or has a successor as strict. It listed the tests on both sides with a script, and read each hunk that removes or changes a line of a test, a test's helper or a lab's judge. Of 2,563 tests, 87 have lost their names. No test that passed is now expected to fail, or ignored.
 
 ## Tests that had become weaker
 
 | Test | What it had lost | What was done |
 |---|---|---|
-| `a_querier_doubts_its_reach_while_its_link_passes_pongs_and_few_replies` | Its outcome. The successor checked a signal that only monitors read. A sweeper that got its pongs and 1% of its replies kept the role for ever | `a_sweeper_whose_link_passes_pongs_and_few_replies_is_outdone` shows it, and is expected to fail |
-| The two tests of a link that narrows to 10 kB/s | Their scene, their limit of 2.4 s, and the relay that masks it | Written again in `own_link.rs`. They pass on four draws of four |
+| `a_querier_doubts_its_reach_while_its_link_passes_pongs_and_few_replies` | Its outcome. The successor checked a signal that only monitors read. A sweeper that got its pongs and 1% of its replies kept the role for ever | `a_sweeper_whose_link_passes_pongs_and_few_replies_is_outdone` showed it. A sweeper that misses most hosts now gives way |
+| The two tests of a link that narrows to 10 kB/s | Their scene, their limit of 2.4 s, and the relay that masks it | Written again in `takeover/own_link.rs`. They passed on four draws of four |
 | `a_leader_whose_own_link_is_too_narrow_for_the_load_goes_on_asking_for_trials` | The signal could come in the first 4 s and then stop | The first 4 s no longer count |
 | `a_group_whose_witnesses_are_all_withheld_is_allowed_for` | It had the draft's `not_awaited > 0`, which nearly any large answer meets. The old assertion fails, since groups no longer wait for every witness | It demands exact counts. Where every match must sign, it demands the ten withheld hosts |
 | `a_patient_call_tells_of_and_outlasts_a_freeze_that_deposes_the_leader` | The freeze ended with the election, perhaps before any silence | It lasts 1 s longer |
 | `a_top_relay_that_is_behind_with_its_work_is_not_named_until_it_dies` | Nothing was demanded of that relay once it was dead. By design it is no longer named | A new test demands that it is shown as down, in the same 6 s |
 | The samples of seal 2 and report 2 | They were deleted, though saved evidence holds them | They are back, byte for byte |
-| `tallyproof-lab check`, the benchmark's killed leader, the lab's monitors, and the audit | They were unchanged, and so struck the ledger's leader, which need no longer sweep | Reported |
+| `tallyproof-lab check`, the benchmark's killed leader, the lab's monitors, and the audit | They were unchanged, and so struck the ledger's leader, which need no longer sweep | Both now strike the sweeper too. The audit's checks were read again, and its scenes were not |
 
 The last row is the lesson: a test can grow weaker with no line changed, when a word changes its meaning.
 
@@ -28,7 +28,7 @@ The last row is the lesson: a test can grow weaker with no line changed, when a 
 | The unit tests of waiting and retrying | They pin the new rule's times. The tests of whole fleets have their old limits |
 | The Python tests | They moved into the package, with the same rejections |
 
-**One loss has no successor.** A poor answer used to be noticed 300 ms early, so that another querier could try before it was given. Now only pings, or a sweep that misses most hosts, move the role. If the sweeper's own link passes pings and loses the witnesses, or a few stores, its answers are `suspect` where another querier's would be `verified`. They say what they lack, so none is wrong. [takeover.md](takeover.md) lists this limit.
+**One loss has no successor.** A poor answer used to be noticed 300 ms early, so that another querier could try before it was given. Now only pings, or a sweep that misses most hosts, move the role. If the sweeper's own link passes pings and loses the witnesses, or a few stores, its answers are `suspect` where another querier's would be `verified`. They say what they lack, so none is wrong. [takeover.md](takeover.md) lists the limit.
 
 ## Reading for false answers
 
@@ -91,7 +91,6 @@ This was reading, and no search by machine. The earlier fixes were followed thro
 | `a_querier_doubts_its_reach_while_its_link_passes_pongs_and_few_replies` | `a_sweeper_whose_link_passes_pongs_and_few_replies_is_outdone` |
 | `a_sweep_on_trial_soon_shows_whether_the_hosts_that_an_answer_lacked_are_back` | None: it tested trials themselves |
 | `a_busy_querier_whose_link_narrows_doubts_its_reach_in_time_to_ask_again` | `a_busy_sweeper_whose_link_narrows_is_outdone_in_time_to_ask_again` |
-| `a_top_relay_cannot_mask_a_full_link_with_copies_in_the_names_of_the_others` | None: it tested trials themselves |
 | `one_poor_answer_is_a_reason_for_a_trial_if_a_top_relay_is_out_of_reach` | `one_poor_answer_is_trouble_whether_it_lacks_receipts_or_witnesses` |
 | `one_poor_answer_is_a_reason_for_a_trial_while_every_ping_is_answered` | `one_poor_answer_is_trouble_whether_it_lacks_receipts_or_witnesses` |
 | `a_querier_doubts_its_reach_well_before_it_gives_a_poor_answer` | `one_poor_answer_is_trouble_whether_it_lacks_receipts_or_witnesses` |
