@@ -65,3 +65,16 @@ Two causes are left.
 To tell a rewording from another question, the querier makes up a host that matches. For `version(os.version) < "8.8"` it has the version `8.8~`. `bc7f95a1` made a system's version equal any release that its numbers begin with, so that host no longer matched. Four of the usual questions then lacked an example, where the test allows three. Such a question is compared by its facts alone, which can flag an unrelated one, or miss a rewording that reads other facts too.
 
 `b05b146e` puts a pre-release before its release again.
+
+## In the new timing core
+
+The simulator now has `RESEED` too. At `8b433b50`, the idle sweep and both tests of the slow link each failed on 0 of 10 fresh draws.
+
+The 221 tests of the direct path, late hosts, outages, runs and earlier matches were played on two fresh draws. Two failed, and neither with a wrong answer.
+
+| Test | Cause | Fix | Draws that fail, before and after |
+|---|---|---|--:|
+| `decoys_outside_a_questions_scope_do_not_crowd_out_its_matches` | While a fifth of the fleet might be hidden, a question waits for every part, so decoys filled the direct path's bound. The answer was `suspect`. | The bound goes only to parts in some question's scope. | 2 and 0 of 21 |
+| `an_outage_is_recognised_once_the_hosts_that_have_another_path_are_heard` | The last witnesses were requested only once the silent stores were given up, which took up to 60 ms too long. | They are requested a round trip before that. | 6 and 0 of 10 |
+
+Three tests of the simulator each fail on 1 of 10 draws, with a `suspect` answer, and have not been traced: `a_store_is_heard_although_its_sweep_stalls_at_first`, `one_of_three_hosts_is_heard_over_an_honest_path` and `seeds_in_which_a_host_or_its_witness_had_a_single_chance_keep_every_promise`.
