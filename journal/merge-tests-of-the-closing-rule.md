@@ -22,3 +22,13 @@ Three expected failures now pass as they are: `they_are_suspect_on_no_seed` and 
 | `an_order_is_first_repeated_when_its_reply_is_late_and_then_ever_more_slowly` | `a_try_is_first_repeated_…` in `timing/retry.rs`. |
 | `the_more_flows_lack_something_the_less_often_each_repeats` | The same name in `sweep/survey.rs`, with `the_longer_the_queue_the_less_often_a_try_is_repeated` in `timing/retry.rs`. |
 | `a_missing_host_is_still_asked_after_the_wait_for_it_has_ended` | The same name in `waiting.rs`, on a whole fleet. |
+
+## On other draws
+
+These pass on their own draws, unchanged. With `RESEED` from 1 to 20 they sometimes fail, and none of those failures was traced. No answer in them was wrong.
+
+| Test | Draws that fail | How |
+|---|--:|---|
+| `a_link_that_narrows_is_not_overrun_and_is_used_in_full_once_it_widens` | 5, and [18 with the old core](bugs/failures-on-other-draws.md) | The link's queue overflows |
+| `a_stolen_agents_false_echoes_do_not_slow_its_store` | 2 | The store is 10% and 15% slower, where under 10% is allowed |
+| `a_relay_that_dies_in_any_layer_delays_one_sweep_at_most` | 2 | A later sweep is up to 48 ms over its limit |
