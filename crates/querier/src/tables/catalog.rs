@@ -107,8 +107,10 @@ tables! {
     NOTICES = "notices", Relearned, Dropped;
     /// One row, with the time until which notices from before the last outage are set aside.
     SETTLING = "settling", Relearned, Dropped;
-    /// For each run that was heard without leave, by its host's ID and its number: the run that had it.
-    STRAYS = "stray-runs", Lost, ByItself;
+    /// For each run that was heard without leave, by its host's key and its number: the run that had it.
+    STRAYS = "stray-runs", KeptLatest("runs that were heard without leave"), ByItself;
+    /// By the host's key. See [`crate::fleet::clones::successors`].
+    SUCCESSORS = "successor-runs", KeptLatest("runs that left another open"), ByItself;
     /// Clones' reports of themselves, and open runs, by their key and run. See [`crate::fleet::clones`].
     CLONES = "clones", Kept, Dropped;
     /// One packed row, with the agents that are silent until it is known whether they are clones.
