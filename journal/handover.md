@@ -115,10 +115,4 @@ Four others kept their names and changed. `an_older_copy_never_says_no_for_a_fro
 
 ## Still open, as a tester found on the real programs
 
-**A dismissal and then a restore give a certain 0.** Take a backup. Pause a guest, start a copy of its disk, and dismiss the open run. The copy matches, fires an alarm and stops. Restore the backup, with the keepers running, and resume the first guest. All 41 answers were a certain 0, and the monitor recovered. With no restore the copy's run is left open, and `fd6e1ac4` is wrong too.
-By reading, a restore believes a run that claims to have had leave all along, unless an open row shows that it was displaced, and the dismissal deleted that row. A keepsake could hold the dismissed run instead. That was not tried.
-
-**An honest host can keep the doubt `open_run` after a crash loop.** After 25 quick kills and starts it did so for over 40 s, in two fleets of four. `host clones` listed nothing, and `--dismiss-open` ended nothing, though `--dismiss HOST` or a restart did. Probably a dead run of its own is noted as heard without leave after the last notice was judged, and then waits for the next check-in. That is not confirmed.
-
-**A restore forgets a run that was heard without leave.** A copy with no HTTPS matches, and is unplugged. After a restore the paused original resumes, and all 63 answers were a certain 0, with a `recovered`. `fd6e1ac4` is wrong too. Such runs go by their host's ID, so no keepsake has them.
-[A patch](../experiments/patches/strays-in-keepsakes.patch) keeps them by key, and passes that scene. It was taken out again, since the seeded restores never change that table and so fail, and since each batch of such runs makes a new keepsake, at a cost that nobody has measured.
+A tester found two certain 0s after a restore, and a doubt that stayed after a crash loop. [Receipts that a notice overtakes](overtaken-receipts.md) and [runs in keepsakes](runs-in-keepsakes.md) have their fixes, and what those leave.

@@ -16,6 +16,9 @@ pub enum InRestore {
     Kept,
     /// The same, but a row comes back only with the one that has its key in that table.
     KeptWith(Table),
+    /// Like [`Self::Kept`], for a table that may have a row for every host. A keepsake has only its latest
+    /// rows. If the backup lacks others, those are named by these words, and an admin must do without them.
+    KeptLatest(&'static str),
     /// They are too large to come back. Each row is named to the operator, after this noun, and the
     /// restore is unfinished until the row is written again or an admin does without it.
     Named(&'static str),
@@ -33,7 +36,7 @@ pub enum InRestore {
 
 impl InRestore {
     pub fn is_in_keepsakes(self) -> bool {
-        matches!(self, Self::Kept | Self::KeptWith(_) | Self::Named(_))
+        matches!(self, Self::Kept | Self::KeptWith(_) | Self::KeptLatest(_) | Self::Named(_))
     }
 }
 

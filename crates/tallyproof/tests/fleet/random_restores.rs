@@ -215,6 +215,16 @@ fn play_on(rig: Rig, upkeep: Option<Upkeep>, mut kinds: Vec<usize>, seed: u64, d
     // A restore bars the keys that came and went since the backup.
     let is_due = |bar: &String| before["bars"].contains(bar) || !bar.contains("key/");
     after.entry("bars").and_modify(|bars| bars.retain(is_due));
+    // It also brings back as a stray a successor that the backup lacks.
+    for row in before.get("successor-runs").into_iter().flatten() {
+        let (key, run) = row.split_once(' ').unwrap();
+        let regained = format!("{key}/{run} {run}");
+        after.entry("stray-runs").and_modify(|strays| strays.retain(|it| *it != regained));
+    }
+    // What had passed of a cancelled holiday is deleted at any quarter of an hour, with or without a restore.
+    let is_past = |row: &String| row.split_once(" {").is_some_and(|(key, _)| key.contains(' '));
+    let is_due = |row: &String| !is_past(row) || after["holidays"].contains(row);
+    before.entry("holidays").and_modify(|holidays| holidays.retain(is_due));
     for (table, was) in &before {
         assert_eq!(after.get(table), Some(was), "{table}");
     }

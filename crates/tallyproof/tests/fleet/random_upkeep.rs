@@ -18,6 +18,7 @@ use crate::recovery::open_in_place_of;
 use crate::regaining::{operator, pass_all_on, restore_whole};
 use crate::restore::{enrol_with, ledger};
 use crate::rig::{QUESTION, Rig, eventually, free_port};
+use crate::virtual_machines::run_an_earlier_release;
 
 pub const KINDS: usize = 9;
 /// A store needs three spare ones to move.
@@ -85,6 +86,10 @@ impl Upkeep {
                 let report =
                     json!({ "run": count + 1, "sign": sign, "machine": name, "running": true });
                 rig.client_as("h1").until_done(|it| it.post("/v1/clones", &report)).unwrap();
+                // The second of these leaves the first one open. Then a sweep hears a third.
+                (0..2).for_each(|_| run_an_earlier_release(rig, "h1"));
+                let stray = format!("{}/{}", rig.key("h1/agent.key").public().0, count + 1);
+                plant(rig, "stray-runs", &stray, json!(0));
             }
             // As a machine is listed that the first restore forgot, and that has called.
             5 | 6 => {

@@ -1,6 +1,7 @@
 //! Copies of a virtual machine that look much like their original.
 
 mod overtaken_runs;
+mod restored_runs;
 
 use std::net::{TcpListener, TcpStream};
 use std::{fs, thread};
@@ -258,9 +259,9 @@ fn a_guest_that_crashed_before_it_ever_had_leave_is_believed_on_its_own_disk() {
 }
 
 /// Gives the notices of an agent of an earlier release, which has no secret.
-fn run_an_earlier_release(rig: &Rig) {
-    let agent = rig.identity("h2/credentials.json").credentials.agent;
-    let run = Notifier::new(agent, rig.key("h2/agent.key"));
+pub fn run_an_earlier_release(rig: &Rig, host: &str) {
+    let agent = rig.identity(&format!("{host}/credentials.json")).credentials.agent;
+    let run = Notifier::new(agent, rig.key(&format!("{host}/agent.key")));
     run.claim(|it| it.lacks_leave = true);
     for power in [Power::On, Power::Off] {
         run.set(power);
@@ -271,7 +272,7 @@ fn run_an_earlier_release(rig: &Rig) {
 #[test]
 fn a_guest_is_believed_once_at_its_upgrade_and_a_copy_from_before_that_is_not() {
     let rig = enrolled_with("fpu hypervisor avx");
-    run_an_earlier_release(&rig);
+    run_an_earlier_release(&rig, "h2");
     copy_of(&rig, "h2", "copy");
     start_the_copy(&mut with_a_later_match(started(rig)));
 }
@@ -279,9 +280,9 @@ fn a_guest_is_believed_once_at_its_upgrade_and_a_copy_from_before_that_is_not() 
 #[test]
 fn a_guest_whose_agent_has_no_secret_leaves_its_run_open_when_it_restarts() {
     let rig = enrolled_with("fpu hypervisor avx");
-    run_an_earlier_release(&rig);
+    run_an_earlier_release(&rig, "h2");
     assert_eq!(clones(&rig), json!([]));
-    run_an_earlier_release(&rig);
+    run_an_earlier_release(&rig, "h2");
     eventually("it is listed", || clones(&rig)[0]["sign"] == "older_disk");
 }
 

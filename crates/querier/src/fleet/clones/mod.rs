@@ -8,6 +8,7 @@ mod doubts;
 mod listening;
 pub mod open_runs;
 mod strays;
+pub mod successors;
 mod unjudged;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -178,8 +179,8 @@ impl Clones {
 
     /// Whether a run with this host's key was heard without leave, and no notice has dealt with that.
     pub fn has_a_stray(&self, agent: AgentId) -> bool {
-        let agents = Vec::from_iter(self.every_id(&self.fleet.registry(), [agent].into()));
-        self.strays.of(&agents).is_ok_and(|it| !it.is_empty())
+        let key = self.fleet.registry().agents.get(agent.index()).map(|it| it.key);
+        key.is_some_and(|key| self.strays.of(&key).is_ok_and(|it| !it.is_empty()))
     }
 
     /// Whether the host's latest notice is that another run is on.
@@ -305,8 +306,7 @@ impl Clones {
         let change = tables::audited(by, "host.dismiss-clones", &host.host);
         let rows = self.rows_of(&host.key)?;
         let change = rows.iter().fold(change, |change, (key, _)| change.delete(CLONES, key));
-        let agents = self.fleet.agents_with_key(&self.fleet.registry(), &host.key);
-        self.strays.settle(self.strays.of(&agents)?).await?;
+        self.strays.settle(self.strays.of(&host.key)?).await?;
         tables::commit(&self.ledger, change, "try again").await
     }
 
@@ -355,7 +355,7 @@ impl Clones {
         newcomers.extend(unjudged.iter().filter(|it| self.has_a_rival(it)).map(|it| it.agent));
         let newcomers = self.every_id(&registry, newcomers);
         // A stray is listed before it is forgotten, so those come first too.
-        let strays = self.every_id(&registry, self.strays.hosts());
+        let strays = self.strays.hosts();
         Doubts { newcomers, strays, listed: self.listed_hosts(&registry), registry }
     }
 

@@ -14,7 +14,7 @@ use tallyproof_api::notice::{Claim, Notice, Power};
 use tallyproof_ledger::{Change, Changed};
 use tallyproof_registry::{AgentEntry, PublicKey};
 
-use super::{Clones, Lease};
+use super::{Clones, Lease, successors};
 use crate::callers;
 use crate::deadlines::ledger_deadline;
 use crate::fleet::hardware;
@@ -46,8 +46,10 @@ impl Succession<'_> {
     fn left_open(&self) -> BTreeSet<u32> {
         let Self { notice, claim, last, .. } = *self;
         let own = own_runs(notice.run, claim);
-        // One that was heard while the caller had leave is no earlier run of the caller's machine.
-        let strays = self.strays.iter().filter(|it| !self.is_same_machine || it.1 == notice.run);
+        let strays = self
+            .strays
+            .iter()
+            .filter(|&&it| !(self.is_same_machine && may_precede(it, notice.run)));
         let mut left = BTreeSet::from_iter(strays.map(|it| it.0));
         left.retain(|it| !own.contains(it) && Some(*it) != last.and_then(|it| it.running()));
         if self.is_same_machine {
@@ -93,6 +95,12 @@ impl Succession<'_> {
     }
 }
 
+/// Whether a stray may be an earlier run of the caller's machine. It is not if it was heard while the caller
+/// had leave, and a [successor](successors) had that itself, on cards that a restore has forgotten.
+fn may_precede((run, beside): (u32, u32), caller: u32) -> bool {
+    beside != caller && beside != run
+}
+
 /// The caller's run, and those that it has shown to be over.
 fn own_runs(run: u32, claim: &Claim) -> BTreeSet<u32> {
     claim.secrets.runs().chain([run]).filter(|&it| it != UNKNOWN_RUN).collect()
@@ -119,7 +127,7 @@ impl Judged {
         self.own.contains(&run)
             || self.strays.contains(&run)
             || self.ended.contains(&Ended::Run(run))
-            || (self.ended.contains(&Ended::All) && beside != self.run)
+            || (self.ended.contains(&Ended::All) && may_precede((run, beside), self.run))
     }
 }
 
@@ -135,7 +143,7 @@ impl Clones {
         let agents = self.fleet.agents_with_key(&self.fleet.registry(), &host.key);
         let last = agents.iter().rev().find_map(|&it| self.notices.latest(it));
         let is_restored = last.is_some_and(|it| self.notices.predates_a_restore(&it));
-        let strays = self.strays.of(&agents)?.into_iter().map(|((_, run), beside)| (run, beside));
+        let strays = self.strays.of(&host.key)?.into_iter().map(|((_, run), beside)| (run, beside));
         let (strays, open) = (&Vec::from_iter(strays), &self.open_runs_of(&host.key)?);
         let cards = hardware::last_run_on(&self.ledger, host.key)?;
         let is_same_machine = claim.is_physical
@@ -146,7 +154,8 @@ impl Clones {
         let left = succession.left_open();
         if !left.is_empty() {
             let case = (last.map(|it| (it.agent, it.serial)), notice.run, &left);
-            self.list_as_open(host, (&left, open), tables::encode(&case), address).await?;
+            self.list_as_open(host, notice.run, (&left, open), tables::encode(&case), address)
+                .await?;
         }
         if cards != claim.hardware {
             hardware::note_run(&self.ledger, claim.hardware.as_deref(), host.key).await?;
@@ -163,6 +172,7 @@ impl Clones {
     async fn list_as_open(
         &self,
         AgentEntry { host, key, .. }: &AgentEntry,
+        successor: u32,
         (left, open): (&BTreeSet<u32>, &[u32]),
         case: Vec<u8>,
         address: String,
@@ -172,14 +182,21 @@ impl Clones {
         let new = BTreeSet::from_iter(new.filter(|it| !open.contains(it)));
         let judged_row = format!("disk-judged/{}", key.0);
         let judged = self.ledger.get(HARDWARE, &judged_row)?;
+        let noted = successors::note(&self.ledger, key, successor)?;
         if new.is_empty() || judged.as_ref().is_some_and(|it| it.value == case) {
-            return Ok(());
+            let Some(change) = noted else { return Ok(()) };
+            return tables::commit(&self.ledger, change, "try again").await;
         }
         let (machine, now) = ("a disk that lacks an earlier run's secret", tables::now());
         let subject = format!("{host} on {machine}, at {address}");
-        let mut change = tables::audited(&self.own_name, "host.older-disk", &subject)
-            .expect(HARDWARE, &judged_row, judged.map(|it| it.revision))
-            .put(HARDWARE, &judged_row, case);
+        let mut change = tables::also_audited(
+            noted.unwrap_or_default(),
+            &self.own_name,
+            "host.older-disk",
+            &subject,
+        )
+        .expect(HARDWARE, &judged_row, judged.map(|it| it.revision))
+        .put(HARDWARE, &judged_row, case);
         for run in new {
             let (machine, address) = (machine.into(), address.clone());
             let report = CloneReport { run, sign: Sign::OpenRun, machine, running: true };
@@ -202,8 +219,7 @@ impl Clones {
                 over.iter().fold(Change::new(), |all, &it| all.delete(CLONES, &row_key(key, it)));
             tables::commit(&self.ledger, change, "try again").await?;
         }
-        let mut strays =
-            self.strays.of(&self.fleet.agents_with_key(&self.fleet.registry(), key))?;
+        let mut strays = self.strays.of(key)?;
         strays.retain(|&(_, run), &mut beside| judged.settles(run, beside));
         self.strays.settle(strays).await
     }

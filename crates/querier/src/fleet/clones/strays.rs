@@ -3,6 +3,7 @@
 //! Their matches count, so each puts its host in doubt until the host's next notice. That ends it, by
 //! showing its secret, or else lists it as an [open run](super::open_runs). Most are only waiting for
 //! leave, and an outage can make one of every host, so they are written in batches and are not listed.
+//! They go by their host's key, since a restore brings them back and may give the host another ID.
 //!
 //! A notice can overtake the receipt of the run that it ends, or that receipt's row. Whichever is second
 //! in the ledger, its writer looks at the other, so their order makes no difference.
@@ -13,7 +14,8 @@ use std::time::{Duration, Instant};
 
 use tallyproof_api::handover::UNKNOWN_RUN;
 use tallyproof_ledger::{Change, Ledger, Revision, Row, Scan};
-use tallyproof_registry::AgentId;
+use tallyproof_protocol::{Outbox, Querier, Time};
+use tallyproof_registry::{AgentId, Bytes, PublicKey};
 use tokio::sync::oneshot;
 
 use crate::blocking::run_blocking;
@@ -31,8 +33,8 @@ const ROWS_PER_CHANGE: usize = 4096;
 /// A stolen agent can make up any number. Further ones share a row, which no secret ends.
 const MAX_PER_HOST: usize = 16;
 
-/// A host, and a run of its agent.
-pub type Stray = (AgentId, u32);
+/// A host's key, and a run of its agent.
+pub type Stray = (Bytes<32>, u32);
 
 #[derive(Clone, Copy, PartialEq)]
 enum News {
@@ -46,6 +48,7 @@ enum News {
 
 pub struct Strays {
     ledger: Ledger,
+    fleet: Arc<Fleet>,
     overlay: Arc<Overlay>,
     notices: Arc<Leases>,
     unsaved: Mutex<BTreeMap<Stray, News>>,
@@ -62,33 +65,31 @@ impl Strays {
         notices: Arc<Leases>,
     ) -> Arc<Self> {
         let (unsaved, saved, saves) = Default::default();
-        let strays = Arc::new(Self { ledger, overlay, notices, unsaved, saved, saves });
+        let strays = Arc::new(Self { ledger, fleet, overlay, notices, unsaved, saved, saves });
         let shared = strays.clone();
         tokio::spawn(async move {
-            fleet.settled().await;
+            shared.fleet.settled().await;
             shared.saves.run("the runs without leave", SAVE_EVERY, || shared.save()).await
         });
         strays
     }
 
-    /// The hosts that have one, other than the run that has since been given leave.
+    /// Every ID of the hosts that have one, other than the run that has since been given leave.
     pub fn hosts(&self) -> BTreeSet<AgentId> {
         // In this order, so that none is missed on its way from the one to the other.
         let unsaved = self.unsaved().clone().into_iter().filter(|it| self.row(it).is_some());
         let saved = self.saved();
         let all = unsaved.map(|it| it.0).chain(saved.iter().copied());
-        all.filter(|it| !self.has_had_leave(it)).map(|it| it.0).collect()
+        all.filter(|it| !self.has_had_leave(it)).flat_map(|it| self.agents(it.0)).collect()
     }
 
-    /// Those of these hosts, in this querier's copy of the ledger. Each has the run that last had leave
+    /// Those with this key, in this querier's copy of the ledger. Each has the run that last had leave
     /// when it was heard.
-    pub fn of(&self, agents: &[AgentId]) -> Result<BTreeMap<Stray, u32>, Refusal> {
+    pub fn of(&self, key: &PublicKey) -> Result<BTreeMap<Stray, u32>, Refusal> {
         let mut strays = BTreeMap::new();
-        for agent in agents {
-            let own = Scan { prefix: format!("{}/", agent.0), ..Scan::default() };
-            for row in self.ledger.scan(STRAYS, own)? {
-                strays.extend(from_row(&row).zip(Some(tables::decode::<u32>(&row)?)));
-            }
+        let own = Scan { prefix: format!("{}/", key.0), ..Scan::default() };
+        for row in self.ledger.scan(STRAYS, own)? {
+            strays.extend(from_row(&row).zip(Some(tables::decode::<u32>(&row)?)));
         }
         Ok(strays)
     }
@@ -105,14 +106,11 @@ impl Strays {
 
     async fn save(self: &Arc<Self>) -> Result<(), Refusal> {
         let (reply, heard) = oneshot::channel();
-        self.overlay
-            .tell(|querier, now, _| {
-                let (strays, clock) = (querier.take_strays().into_iter(), Instant::now());
-                reply
-                    .send(Vec::from_iter(strays.map(|(it, asked)| (it, clock - (now - asked)))))
-                    .ok();
-            })
-            .await;
+        let take = |querier: &mut Querier, now: Time, _: &mut Outbox| {
+            let (strays, clock) = (querier.take_strays().into_iter(), Instant::now());
+            _ = reply.send(Vec::from_iter(strays.map(|(it, at)| (it, clock - (now - at)))));
+        };
+        self.overlay.tell(take).await;
         if let Some(heard) = heard.await.ok().filter(|it| !it.is_empty()) {
             let shared = self.clone();
             run_blocking(move || shared.note(heard)).await;
@@ -121,10 +119,7 @@ impl Strays {
         while !unsaved.is_empty() {
             let batch = unsaved.split_off(unsaved.len().saturating_sub(ROWS_PER_CHANGE));
             let rows = Vec::from_iter(batch.iter().map(|it| (it.0, self.row(it))));
-            let change = rows.iter().fold(Change::new(), |change, (stray, row)| match row {
-                Some(beside) => change.put(STRAYS, &row_key(stray), tables::encode(beside)),
-                None => change.delete(STRAYS, &row_key(stray)),
-            });
+            let change = rows.iter().fold(Change::new(), |all, it| write(all, it.0, it.1));
             self.ledger.change(change, ledger_deadline()).await?;
             self.notices.read_new().await?;
             let mut left = self.unsaved();
@@ -144,35 +139,45 @@ impl Strays {
         (!self.is_dealt_with(stray, asked)).then_some(beside)
     }
 
-    fn is_dealt_with(&self, stray: Stray, asked: Instant) -> bool {
+    fn is_dealt_with(&self, (key, run): Stray, asked: Instant) -> bool {
         // In this order, so that a run is not missed as it hands over.
-        self.has_had_leave(&stray) || self.notices.has_ended_since(stray, asked)
+        self.has_had_leave(&(key, run))
+            || self.agents(key).iter().any(|&it| self.notices.has_ended_since((it, run), asked))
     }
 
-    fn note(&self, heard: Vec<(Stray, Instant)>) {
+    fn note(&self, heard: Vec<((AgentId, u32), Instant)>) {
+        let registry = self.fleet.registry();
         let (saved, mut unsaved) = (self.saved(), self.unsaved());
         for ((agent, run), asked) in heard {
-            if self.is_dealt_with((agent, run), asked) {
+            let Some(key) = registry.agents.get(agent.index()).map(|it| it.key.0) else { continue };
+            if self.is_dealt_with((key, run), asked) {
                 continue;
             }
-            let own = (agent, 0)..=(agent, u32::MAX);
+            let own = (key, 0)..=(key, u32::MAX);
             let has_room =
                 saved.range(own.clone()).count() + unsaved.range(own).count() < MAX_PER_HOST;
-            let is_known =
-                |run| unsaved.contains_key(&(agent, run)) || saved.contains(&(agent, run));
+            let is_known = |run| unsaved.contains_key(&(key, run)) || saved.contains(&(key, run));
             let run = if has_room || is_known(run) { run } else { UNKNOWN_RUN };
             if !is_known(run) {
-                let beside = self.notices.last_run(agent).unwrap_or(UNKNOWN_RUN);
-                unsaved.insert((agent, run), News::Heard { beside, asked });
-            } else if let Some(News::Heard { asked: latest, .. }) = unsaved.get_mut(&(agent, run)) {
+                let beside = self.last_run(key).unwrap_or(UNKNOWN_RUN);
+                unsaved.insert((key, run), News::Heard { beside, asked });
+            } else if let Some(News::Heard { asked: latest, .. }) = unsaved.get_mut(&(key, run)) {
                 *latest = asked.max(*latest);
             }
         }
     }
 
     /// The next notice judges that run in any case.
-    fn has_had_leave(&self, &(agent, run): &Stray) -> bool {
-        run != UNKNOWN_RUN && self.notices.last_run(agent) == Some(run)
+    fn has_had_leave(&self, &(key, run): &Stray) -> bool {
+        run != UNKNOWN_RUN && self.last_run(key) == Some(run)
+    }
+
+    fn last_run(&self, key: Bytes<32>) -> Option<u32> {
+        self.agents(key).into_iter().rev().find_map(|it| self.notices.last_run(it))
+    }
+
+    fn agents(&self, key: Bytes<32>) -> Vec<AgentId> {
+        self.fleet.agents_with_key(&self.fleet.registry(), &PublicKey(key))
     }
 
     /// While the disk cannot be read, these are the ones that were last read.
@@ -192,11 +197,16 @@ impl Strays {
     }
 }
 
-fn row_key((agent, run): &Stray) -> String {
-    format!("{}/{run}", agent.0)
+/// With the run that had leave when it was heard. `None` deletes its row.
+pub fn write(change: Change, (key, run): Stray, beside: Option<u32>) -> Change {
+    let row = format!("{key}/{run}");
+    match beside {
+        Some(beside) => change.put(STRAYS, &row, tables::encode(&beside)),
+        None => change.delete(STRAYS, &row),
+    }
 }
 
 fn from_row(row: &Row) -> Option<Stray> {
-    let (agent, run) = row.key.split_once('/')?;
-    Some((AgentId(agent.parse().ok()?), run.parse().ok()?))
+    let (key, run) = row.key.split_once('/')?;
+    Some((key.parse().ok()?, run.parse().ok()?))
 }

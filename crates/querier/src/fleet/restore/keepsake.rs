@@ -2,7 +2,8 @@
 //!
 //! A relay can neither read nor alter a keepsake. It can only withhold it, or return an old one.
 
-use std::collections::HashSet;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashSet};
 use std::net::SocketAddr;
 
 use miniz_oxide::deflate::compress_to_vec_zlib;
@@ -28,6 +29,8 @@ pub(super) const KEEPERS: usize = 16;
 const MAX_CHANGES: usize = 16_384;
 /// Any analyst can name questions. Beyond this a keepsake has only their names, so that it can be returned.
 const MAX_QUESTION_BYTES: usize = 1 << 20;
+/// The most rows of a table that is [`InRestore::KeptLatest`]. See journal/runs-in-keepsakes.md.
+const MAX_LATEST_ROWS: usize = 4096;
 
 /// One that an earlier release made has only the first five fields.
 #[derive(Default, Serialize, Deserialize)]
@@ -42,6 +45,8 @@ pub struct Contents {
     pub rows: Vec<KeptRow>,
     /// The tables of which `rows` has every row.
     pub tables: Vec<String>,
+    /// For each table of which it has only the latest rows, the newest revision that found no room.
+    pub left_out: BTreeMap<String, Revision>,
     /// The history that it is of, up to `made_at`.
     pub terms: Vec<Term>,
     /// What that history had got back of others.
@@ -145,10 +150,13 @@ impl Contents {
             }
             if table == REGAINED {
                 contents.learned = learned_from(&rows)?;
-            } else {
-                contents.tables.push(table.name().into());
-                contents.rows.extend(rows.into_iter().map(|row| KeptRow::new(table, row)));
+                continue;
             }
+            match keep_the_latest(table, &mut rows) {
+                Some(newest) => _ = contents.left_out.insert(table.name().into(), newest),
+                None => contents.tables.push(table.name().into()),
+            }
+            contents.rows.extend(rows.into_iter().map(|row| KeptRow::new(table, row)));
         }
         Ok(contents)
     }
@@ -227,6 +235,15 @@ impl Layout {
             rotated_in: registry.keys().newest().staged,
         }
     }
+}
+
+/// Returns the newest revision among the rows that it drops.
+fn keep_the_latest(table: Table, rows: &mut Vec<Row>) -> Option<Revision> {
+    let is_bounded = matches!(tables::declared(table.name())?.in_restore, InRestore::KeptLatest(_));
+    (is_bounded && rows.len() > MAX_LATEST_ROWS).then(|| {
+        rows.select_nth_unstable_by_key(MAX_LATEST_ROWS, |it| Reverse(it.revision));
+        rows.split_off(MAX_LATEST_ROWS)[0].revision
+    })
 }
 
 fn stamp(moment: Moment, querier_key: &SecretKey) -> String {

@@ -15,9 +15,11 @@ use super::knowledge::{Knowledge, Moment, Regained};
 use super::logging;
 use super::loss::Loss;
 use crate::fleet::bars::Barred;
+use crate::fleet::clones::successors;
 use crate::refusal::Refusal;
 use crate::tables::{
-    self, BARS, DECLARED, InRestore, QUESTIONS, REGAINED, RETENTION, TOKEN_NAMES, TOKENS,
+    self, BARS, DECLARED, InRestore, QUESTIONS, REGAINED, RETENTION, SUCCESSORS, TOKEN_NAMES,
+    TOKENS,
 };
 
 pub struct Merge<'a> {
@@ -79,6 +81,12 @@ impl<'a> Merge<'a> {
                     lost.extend(self.lost_in(table, "ledger's setting")?)
                 }
                 InRestore::Kept => change = self.with_table(change, table)?,
+                InRestore::KeptLatest(what) => {
+                    change = self.with_table(change, table)?;
+                    if self.kept.left_out.get(table.name()) > Some(&self.known_here) {
+                        lost.push(Loss::of(format!("some {what}, which were too many to keep")));
+                    }
+                }
                 InRestore::Named(noun) => lost.extend(self.lost_in(table, noun)?),
                 _ => {}
             }
@@ -125,6 +133,9 @@ impl<'a> Merge<'a> {
             let value = sides.1.map(|it| it.value.bytes());
             if value != sides.0.as_ref().map(|it| &it.value[..]) {
                 change = logging::row(change, table, key, value);
+            }
+            if let Some(value) = value.filter(|_| table == SUCCESSORS) {
+                change = successors::regain(change, key, value);
             }
             for (companion, rows) in &companions {
                 change = rows
