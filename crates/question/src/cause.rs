@@ -31,6 +31,13 @@ impl fmt::Display for Cause {
     }
 }
 
+impl crate::Question {
+    /// What an analyst needs to know of an error that this expression gave on this host.
+    pub fn cause_of(&self, error: EvalError, host: &Host) -> Cause {
+        of(error, &self.plan, host)
+    }
+}
+
 pub fn of(error: EvalError, plan: &Node, host: &Host) -> Cause {
     let mut search = Search { host, loops: Vec::new() };
     let (what, detail) = match &error {
@@ -48,6 +55,9 @@ pub fn of(error: EvalError, plan: &Node, host: &Host) -> Cause {
         }
         EvalError::BuiltPackage(names) => {
             (EvalError::BuiltPackage("NAME".into()).to_string(), Some(format!("that is `{names}`")))
+        }
+        EvalError::Architecture(names) => {
+            (EvalError::Architecture("NAME".into()).to_string(), Some(format!("that is `{names}`")))
         }
         EvalError::OverBudget => {
             let what = format!(

@@ -86,6 +86,12 @@ pub trait Scope<'a>: Copy {
     fn gaps(self) -> Option<&'a Gaps<'a>> {
         None
     }
+
+    /// Whether this loop leaves out an item that it has failed on, and goes on.
+    #[inline(always)]
+    fn leaves_out(self, _: &Loop) -> bool {
+        false
+    }
 }
 
 /// A host's facts and its lists.
@@ -193,13 +199,13 @@ impl<'a, S: Scope<'a>> Evaluation<'a, S> {
                 self.scope.check_variable(*variable).map(|()| self.variables[*variable])
             }
             Node::Field(map, name) => {
-                let map = self.value(map)?;
-                let member = self.field(map, name)?.ok_or(Failure::MissingKey(name))?;
-                self.chosen(map, Value::Text(name), member)
+                let (map, key) = (self.value(map)?, Value::Text(name));
+                let member = operators::look_up(fields_of(map)?, key, meter)?;
+                self.chosen(map, key, member.ok_or(Failure::MissingKey(name))?)
             }
             Node::Has(map, name) => {
-                let map = self.value(map)?;
-                Ok(Value::Bool(self.field(map, name)?.is_some()))
+                let map = fields_of(self.value(map)?)?;
+                operators::has_key(map, Value::Text(name), meter).map(Value::Bool)
             }
             Node::Not(operand) => Ok(Value::Bool(!self.truth(operand, "!")?)),
             Node::And(operands) => self.join(false, operands, "&&"),
@@ -282,13 +288,6 @@ impl<'a, S: Scope<'a>> Evaluation<'a, S> {
         Ok(Value::Map(map))
     }
 
-    fn field(&self, map: Value<'a>, name: &'a [u8]) -> Outcome<'a, Option<Value<'a>>> {
-        match map {
-            Value::Map(map) => operators::look_up(map, Value::Text(name), self.meter),
-            other => Err(Failure::WrongType(".field", other.kind(), None)),
-        }
-    }
-
     /// `member`, unless it is a package's version and the scope has chosen another.
     fn chosen(&self, map: Value<'a>, key: Value<'a>, member: Value<'a>) -> Outcome<'a, Value<'a>> {
         let Some(choices) = self.scope.choices() else { return Ok(member) };
@@ -321,9 +320,13 @@ impl<'a, S: Scope<'a>> Evaluation<'a, S> {
                 let results = self.meter.allocate(range.len(), Value::Null)?;
                 let mut length = 0;
                 for item in range.items() {
-                    if self.selects(body, item)? {
-                        results[length] = self.value(result)?;
-                        length += 1;
+                    let selected = self.selects(body, item);
+                    match selected.and_then(|it| it.then(|| self.value(result)).transpose()) {
+                        Ok(None) => {}
+                        Ok(Some(value)) => (results[length], length) = (value, length + 1),
+                        Err(Failure::OverBudget) => return Err(Failure::OverBudget),
+                        Err(_) if self.scope.leaves_out(body) => {}
+                        Err(failure) => return Err(failure),
                     }
                 }
                 Ok(Value::List(List::Built(&results[..length])))
@@ -375,6 +378,13 @@ impl<'a, S: Scope<'a>> Evaluation<'a, S> {
             choices.truncate(between);
         }
         settle(decisive, None, [first, second].into_iter())
+    }
+}
+
+fn fields_of(value: Value<'_>) -> Outcome<'_, Map<'_>> {
+    match value {
+        Value::Map(map) => Ok(map),
+        other => Err(Failure::WrongType(".field", other.kind(), None)),
     }
 }
 
