@@ -260,7 +260,11 @@ fn after_a_restore_a_host_does_not_answer_from_the_rule_that_a_name_had_before()
     assert_eq!(publish(&rig, "skimmer", json!({ "yara": RULE })).0, 201);
     // The newest indicator is scanned for first, so the old rule has its verdict by now.
     await_verdicts(&rig, "indicators.kept", &["h0"], 0);
-    eventually("h0 fails the question", || rig.ask("indicators.skimmer").1["failed_count"] == 1);
+    eventually("h0 fails the question, or has the new rule from its relay", || {
+        let (_, answer) = rig.ask("indicators.skimmer");
+        assert_ne!(answer["complement"], 1, "{answer}");
+        answer["failed_count"] == 1 || answer["count"] == 1
+    });
     reconfigure(&mut rig, "h0", |config| config.queriers = queriers);
     await_verdicts(&rig, "indicators.skimmer", &["h0"], 0);
 }

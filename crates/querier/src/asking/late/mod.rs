@@ -124,7 +124,10 @@ impl LateRecords {
         let Ok(mut late) = late else { return };
         if !late.not_matched.is_empty() || !late.failed.is_empty() {
             // A clone may have come to light since the answer, at any querier.
-            self.ledger.sync(Instant::now() + LONGEST_PAUSE).await.ok();
+            if self.ledger.sync(ledger_deadline()).await.is_err() {
+                late.not_matched.clear();
+                late.failed.clear();
+            }
             answer.distrust(&late, &self.clones.doubts(answer.asked));
         }
         let now_ms = self.ledger.agreed_time_ms();
