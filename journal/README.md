@@ -21,7 +21,7 @@ Each entry records one decision: the problem, the options with their figures, an
 Many figures are from one run on a busy machine, and each entry says which. Every audit and attack here is internal: its author was in the project, though not the author of the code.
 
 There have been four designs. The **baseline** (`de8f9df`) had every agent sign. The **first design** (`511407e`, also called round 1 or the first release) asked in waves, and judged the fleet by a secret roll call of 400 hosts.
-**Round 2** (`bcc8b30`, release 0.1.0) had every host return a receipt, in trips of the whole fleet. The present design (`5bb9bfa`, release 0.2.0, and the fixes since) keeps the receipts, counts from them, and gives each store a flow.
+**Round 2** (`bcc8b30`, release 0.1.0) had every host return a receipt, in trips of the whole fleet. The present design (`5bb9bfa`, release 0.2.0, and the fixes since) keeps the receipts, counts from them, and gives each store a flow. Since 0.2.1 the *sweeper* asks the fleet, where older entries say *leader*, and no querier is put on *trial*.
 
 Entries marked † describe a design that was replaced, wholly or in part. Where later work showed a claim to be false, a note beside it says **Corrected**.
 [plain-words.md](plain-words.md) maps the older entries' words to today's. *Larkspur* is the lab's fleet of 400,000 hosts.
@@ -34,6 +34,7 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [receipts](receipts.md) | Every host answers, over a roll call | Two attacks that left 0 and 1 of 40 matches now end `suspect` or right, 860 times in 860 each. |
 | [exact-count](exact-count.md) | Counting receipts and saving every host's state, over scaling up a sample | 4,081 matches had read as 3,897 to 4,303. A saved answer grew from 64 KB to 72. |
 | [direct-path](direct-path.md) | Asking missing hosts without relays, up to the tolerance | Relays that hid a few matches left a `verified` 0, and now fail. |
+| [calling-hosts-that-are-down](calling-hosts-that-are-down.md) | Two calls, and counting the receipt in the reply | A hidden host that is just back was missed in 75 draws of 4,000, and now in none. |
 | [late-records](late-records.md) | A signed record beside the answer, which any querier can close | A host that is up to 10 s late is no longer lost. |
 | [dormant-hosts](dormant-hosts.md) | A table of dormant keys, over removing and enrolling again | A returning till was outside 28 of 28 answers, and is now in all. |
 | [opening-hours](opening-hours.md) | Learning each store's week, over shorter leases | 0 of 8,736 quarters of an hour were `suspect` in a modelled honest fleet of 400,000. |
@@ -57,6 +58,10 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | Entry | What won | By how much |
 |---|---|---|
 | [flows](flows.md) | A flow for each store with one primary relay, over three relays at once | On the uneven fleet, 900 of 900 verified against 0 of 60, with a p99 of 3.0 s. The uniform fleet is slower than it was. |
+| [where-the-time-goes](where-the-time-goes.md) | The merged timing core, at 400,000 hosts | A median of 2.5 to 2.8 s, against 2.8 to 3.1. At 600 a minute, 896 of 900 verified against 660. |
+| [local-trouble](local-trouble.md) | Holding sweeps back from a stalled machine, and waiting for it | On virtual time, a stall of 2 s cost 49 answers of 90, and now none. |
+| [healing](healing.md) | Skipping a dead hop, over promoting or removing relays | With the top relays dead, no answer had a count for 285 s, until an operator removed them. |
+| [extensions](extensions.md) | A version for each kind of link, and a number for each new field | In one upgrade, answers were verified again after 4.5 s, with agents of 0.2.1. |
 | [datagrams-5](datagrams-5.md) | One break, over an adapter for version 4 | It showed that four tests of timing had passed by luck. |
 | [shards](shards.md) | Checking replies on the leader's cores, over dividing the stores among the queriers | At best 2,400 a minute on 100 machines, against 1,000 and a target of 3,000. Sweeps now wait for the slowest stores, so sudden load makes no answer `suspect`. |
 | [flows-trials](flows-trials.md) | The flows on 30 machines, and each rule switched off in turn | One capped machine made other stores wait 32% longer, and later 9%, against a target of 20%. Six rules gain nothing that we could measure. |
@@ -92,9 +97,11 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [spare-versions](spare-versions.md) | Writing each version of the registry twice, over entries that stand alone | One destroyed change loses no later version. |
 | [idempotency](idempotency.md) | The saved answer or a 503, over an unsaved count with a warning | Repeats that got another answer: 9, then 0. |
 | [leader-calls](leader-calls.md) | Electing at once, over a random wait | Saves stall for 136 ms when the leader is killed, against 1,053. |
-| [failover](failover.md) | Handing the lead on, over each querier sweeping | With the leader killed, 1.1 to 1.2 s against 2.1 to 2.3 s. |
+| [takeover](takeover.md) | A sweeper apart from the leader, and a successor that resumes its sweeps | On the draft, a lone question whose sweeper froze took 1.6 to 2.3 s, against 2.3 to 2.9. |
+| [what-a-sweeper-must-know](what-a-sweeper-must-know.md) | Holding every sweep against a sync, with no shortcut for the leader | Chosen by reasoning. |
+| [failover](failover.md) † | Handing the lead on, over each querier sweeping | With the leader killed, 1.1 to 1.2 s against 2.1 to 2.3 s. |
 | [failover-and-admission](failover-and-admission.md) | Probing a querier, over hedging. Fair shares, over quotas | A frozen querier costs 0.7 s. Beside a greedy token, 11 of 12 questions got in. |
-| [forwarding](forwarding.md) | Keeping every attempt open when a leader is lost, by one rule in the service and the simulator | Chosen by reasoning. 38 of 38 simulated answers were as expected through a crash. |
+| [forwarding](forwarding.md) † | Keeping every attempt open when a leader is lost, by one rule in the service and the simulator | Chosen by reasoning. 38 of 38 simulated answers were as expected through a crash. |
 
 ## Running a fleet
 
@@ -114,6 +121,8 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [rotating-keys](rotating-keys.md) | One rotation for every secret, and a sweep that says when to switch | 258 of 258 verified through a rotation at 400,000 hosts. |
 | [clones](clones.md) | Listening for a twin before answering, over a token on disk | False `verified` zeros about a copy: 51 of 80, then 0. |
 | [handover](handover.md) | A run ends by showing a secret, over dates on disks | A no needs proof that no earlier machine is left. |
+| [overtaken-receipts](overtaken-receipts.md) | A notice says which runs it has dealt with | A host that restarted twice was doubted in 6 tries of 6, and now in 0 of 8. |
+| [runs-in-keepsakes](runs-in-keepsakes.md) | Keepsakes hold the runs that had no leave, and those that left another open | Four tests had a certain 0 after a restore. A keepsake grows by up to 215 KB for each kind. |
 | [runs](runs.md) | A key for each run of an agent, over roll calls | Only the run that the ledger names can say no. |
 | [enrolment](enrolment.md) | A store from a list of subnets, and a token's uses counted with the registry's version | 10,000 hosts enrolled in 22 to 31 s, with every answer `verified`. In two more runs on a busy machine, a quarter were not. |
 | [signed-requests](signed-requests.md) | A challenge for each request, and replies encrypted to the agent | Replays that fetched the secrets after a querier was shut out: 6 of 6, then 0. |
@@ -137,9 +146,11 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [monitors](monitors.md) | Firing on receipts, with a margin for recovery | A steady count near its threshold fires once in a week, against up to 2,569 times. |
 | [monitor-matches](monitor-matches.md) | A monitor's matches in the ledger, over the querier's memory | An unplugged match and a killed leader gave a false recovery, and now give none. |
 | [monitor-clearing](monitor-clearing.md) | Recovering only on the word of the hosts that could match | With a twentieth of 10,000 hosts away, a cure was seen in 4 s. |
+| [when-a-host-last-matched](when-a-host-last-matched.md) | A time for each unconfirmed host alone | Chosen by reasoning. |
 | [monitor-owners](monitor-owners.md) | The last to set a monitor owns it, and owners take turns | One analyst could take 200 places, and now 20. |
 | [monitor-proof](monitor-proof.md) | Health from the last check, and saying it again whenever the webhook's view is unknown | Under load, 83 of 200 monitors were shown as `ok` with no check. |
 | [trend](trend.md) | One comparison for both directions, over the hosts that both answers heard | A fall from 100 to 0 was "No clear change". |
+| [exact-groups](exact-groups.md) | A fingerprint in each receipt, over a value in each witness | A value on 5 hosts of 3,204 was missing from about half of the answers, and is now counted. |
 | [census-and-groups](census-and-groups.md) † | Keeping a sweep's receipts, and a group value in each witness's seal | A census of 387,000 matches takes 0.6 s. 99.7% of the groups' intervals hold the truth. |
 | [indicators](indicators.md) | Agents fetch a signed list, and scan in a child process | All 400,000 were served in 40 s. |
 | [content](content.md) | Signed pieces through relays and LANs | 10,000 addresses reached 90% of 400,000 hosts in 11 to 20 s. It missed its targets at that size. |
@@ -157,6 +168,8 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [host-page](host-page.md) | A host sends its files over HTTPS when a question asks, over group values in pieces | Chosen by reasoning. Ten indicators take one question and 0.4 s. |
 | [console](console.md) | A sentence before the count, and no framework | Chosen from screenshots. |
 | [hunts](hunts.md) | Short hashes over the path with no relay, over text or a dictionary | 757 bytes up for each host, against 1,889. |
+| [reports](reports.md) | A page that is drawn again from the evidence that it carries | Chosen by reasoning. |
+| [python-client](python-client.md) | One package, over keeping the example beside it | It found two faults in the example's verifier. |
 
 ## Internal attacks and audits
 
@@ -200,8 +213,8 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [rig](rig.md) | Delivering on 5 ms ticks, over 1 ms | About a sixth less CPU. |
 | [uneven-lab](uneven-lab.md) | An uplink for each store, with one queue and shared outages | The old protocol overfilled DSL queues until they dropped 56%. |
 | [simulator](simulator.md) | Seeded faults on virtual time, with real signatures | At first 92 of 200 seeds failed. The first 10,000 now pass, and later ones found six more faults. |
-| [timing-core](timing-core.md) | One estimator, retry rule, controller and closing rule | Not shipped: better on the uneven fleet, slower on the uniform one, and as poor under bursts. |
-| [draft-of-0.3.0](draft-of-0.3.0.md) | That core, with takeover, hunts and exact groups | Not shipped: it failed CI, and missed nearly every target. |
+| [timing-core](timing-core.md) | One estimator, retry rule, controller and closing rule | Better on the uneven fleet, and slower on the uniform one. It was merged after 0.2.1. |
+| [draft-of-0.3.0](draft-of-0.3.0.md) | That core, with takeover, hunts and exact groups | It failed CI, and missed nearly every target. Most of it was mended and merged after 0.2.1. |
 | [scoreboard](scoreboard.md) | Fixed scenes on fresh seeds, with prices for computing, and one judge | It found two faults of `23f36eb5`. Near saturation it is kinder than real sockets. |
 | [checking](checking.md) | Recording first, and judging afterwards | It caught a querier that was weakened on purpose, within 75 faults. |
 | [judging-counts](judging-counts.md) | Holding every count against the truth | `bench` had passed exact counts that lacked 9 of 80. |
@@ -213,3 +226,5 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [format-samples](format-samples.md) | Sample bytes, made from the types | A new field or variant fails a test. |
 | [renamed-tests](renamed-tests.md) | Names that stand alone | It lists the old and new names. |
 | [second-reading-of-the-rules](second-reading-of-the-rules.md) | Another reader of every test that the rules of proof changed | Eight were too loose, and one hid a regression. |
+| Tests that the merge changed: [closing](merge-tests-of-the-closing-rule.md), [direct path](merge-tests-of-the-direct-path.md), [formats and groups](merge-tests-of-formats-and-groups.md), [relays and takeover](merge-tests-of-relays-and-takeover.md), [service](merge-tests-of-the-service.md), [lab](merge-tests-of-the-lab.md) | Each old test beside its successor | They list what changed, and why. |
+| [second-reading-of-the-merge](second-reading-of-the-merge.md) | Other models read those changes | Eight kinds had become weaker, and were mended. Two others are looser for a reason, and one loss has no successor. |

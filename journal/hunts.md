@@ -67,6 +67,20 @@ The second was the wrong guess that the fleet's rate should be whatever a querie
 - **A summons for 101 hosts could have made 400,000 call in a second,** where a firewall blocks the direct path for all. A host cannot know that it owes nothing, so the calls are now spread by the number that would come.
 - **Three bytes can name 64 KiB.** A stolen agent's one datagram would have had the querier join 24 MB, so the size is checked before the text is made.
 
+## Figures of the draft
+
+These are of `tallyproof-lab hunt --agents 20000 --profile uneven`, before the merge, and were not measured again.
+
+Each host runs 150 of 5,000 programs, and every verdict and value is checked. These figures are from one run each of a debug build, with the whole fleet on three cores of a busy AMD EPYC.
+
+| | |
+|---|--:|
+| A stack shows half, 99% and all of the running hosts | 6.9, 12.1 and 14.7 s |
+| Median wait of 120 other questions a minute, before and meanwhile | 1.62 and 1.89 s |
+| With 70% off, the last of 2,650 hosts that return together has answered, while another hunt starts and a querier is killed | 8.7 to 16.9 s |
+| The five queriers of that idle fleet, with no hunt and with 100 | 0.46 and 0.50 cores |
+| Its uplinks, for each host | 12.1 and 12.5 bytes/s |
+
 ## Not measured
 
 400,000 hosts, a release build, and the HTTPS way beyond 200 hosts. On paper the fleet's rate needs 13 s, and the largest store on a narrow line 25 s, so there is little to spare.

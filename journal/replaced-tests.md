@@ -678,3 +678,7 @@ The six unit tests of a lost leader in `asking/sweeper.rs` moved to `protocol/sr
 `queriers_that_start_on_empty_disks_wait_for_a_restore_and_leave_the_keepsakes_alone` demanded a 401 for a revoked token at the first try. A querier may first reply that it cannot check the token yet, so that one 503 is now retried. A 200 still fails.
 
 The three tests of an earlier release's backup demanded that its notice of switching off be in force. [A restore now ends it](bugs/r3-new-restore-revives-ended-notices.md), so they demand that the notice has been read, and that its host is unheard. For the same reason, two tests of a monitor's excuses give their host's notice again after the restore.
+
+## The merge of takeover, healing and exact groups
+
+[second-reading-of-the-merge.md](second-reading-of-the-merge.md) has the verdicts, and every name that is gone. The tests of trials above went with the trials.

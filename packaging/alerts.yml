@@ -1,5 +1,5 @@
 # Prometheus alert rules for Tallyproof's queriers, scraped as the job `tallyproof`.
-# docs/operations.md has the scrape config, and docs/troubleshooting.md what to do about hosts that are not heard.
+# docs/operations.md has the scrape config, and what to do about hosts that are not heard.
 groups:
   - name: tallyproof
     rules:

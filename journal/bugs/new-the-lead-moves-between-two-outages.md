@@ -1,6 +1,6 @@
 # The lead moves for nothing when one outage closely follows another
 
-**State:** open
+**State:** fixed
 
 **How it showed.** A browser test failed twice, and a loop of it once in 15 runs. The whole fleet came back, and about a second later a third of it went dark. The first answer after that had the right count and was rightly `suspect`, but took 4.7 s and was not `exact`.
 
@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Still open.** If many hosts go dark within about a second of the end of another outage, the lead can move for nothing. A question that is open then is asked again with little time, so its answer can be a lower bound, or it can be refused with 503.
+**Since [takeover](../takeover.md)** there are no trials, so this cannot happen, and its test is gone.
