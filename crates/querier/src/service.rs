@@ -174,7 +174,8 @@ async fn serve<L: Link>(
     let handover = Handover::start(core.ledger(), core.fleet(), core.overlay(), ledger_runtime);
     let trust = Trust::start(core.ledger(), &core.config);
     let (sweeper, pipeline) = core.start_asking(standing.clone(), admission.clone(), trust.clone());
-    let webhooks = core.start_monitors(standing.clone(), (&sweeper, pipeline.clone()), outbound, last_copy);
+    let webhooks =
+        core.start_monitors(standing.clone(), (&sweeper, pipeline.clone()), outbound, last_copy);
     let keepsakes = Keepsakes::start(core.ledger(), core.fleet(), presence.expired.clone());
     tokio::spawn(milestones::follow(core.ledger(), keepsakes.clone()));
     let hunts = Shelf::start(&standing);

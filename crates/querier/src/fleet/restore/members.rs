@@ -14,8 +14,8 @@ use crate::fleet::bars::{Barred, last_restore};
 use crate::fleet::edits::{Grant, HOST_REMOVAL, Pending, Queued, RELAY_REMOVAL, pending_key};
 use crate::fleet::hardware;
 use crate::fleet::registry::Fleet;
-use crate::fleet::turned_away::Applicant;
 use crate::fleet::relay_paths::{ZONE_CHANGE, zone_change};
+use crate::fleet::turned_away::Applicant;
 use crate::refusal::Refusal;
 use crate::tables::{self, BARS, OPERATOR, PENDING};
 
