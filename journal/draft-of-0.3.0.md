@@ -2,6 +2,8 @@
 
 [One patch](../experiments/patches/draft-of-0.3.0.patch.xz) against `9816bd34` holds all of it: a new timing core, takeover of open sweeps, extra paths round dead relays, hunts, stacks, exact groups, 5,000 monitors, a Python client and a shorter manual. Its own journal entries are inside, among them `figures-of-0.3.0.md` and two audits.
 
+**Since 0.2.1,** most of it has been [mended and merged](second-reading-of-the-merge.md), but not its monitors, its elections or its manual.
+
 ## What failed
 
 - CI refused it twice, each time for one test. [Both tests had races](bugs/r3-tests-that-fail-by-chance.md) that `9816bd34` has too.

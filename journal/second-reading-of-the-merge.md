@@ -43,6 +43,23 @@ The last row is the lesson: a test can grow weaker with no line changed, when a 
 
 This was reading, and no search by machine. The earlier fixes were followed through the closing rule, the direct path, receipts, late records and the sweeper's standing. Those in the relays, the agent and the pace rest on their unchanged tests alone.
 
+## The later changes
+
+Another model, which wrote none of the tests, read those that changed from `d44aa4f6` to `c19b57b0`, and four earlier ones. It ran none.
+
+| Test | Verdict |
+|---|---|
+| `after_a_restore_a_host_does_not_answer_from_the_rule_that_a_name_had_before` | **Stricter in one way, and looser in another.** Any no now fails it, where a passing one used to be waited out. But it also accepts the right yes, from a host that already has the new rule. In such a run no host holds the old rule, and no other test of a fleet makes one |
+| `random_restores.rs`: holidays | **Looser, for a reason.** What had passed of a cancelled holiday may be missing after a restore, since the queriers delete that by the clock. So a restore that always lost those rows would pass. Every other holiday is compared as before |
+| `random_restores.rs`: strays | As strict. It allows a stray for each successor, and compares the rest. `restored_runs.rs` demands the doubt that those bring |
+| `random_restores.rs` and `random_upkeep.rs`: hunts and runs | Stricter. They reach three more tables, and draw no more random numbers. A lost hunt must be named |
+| `kill_leader_and_sweeper`, in the lab's monitors | As strict as before the merge. Both roles lose their memory, though in turn if they are apart. The kill in mid-call is as it was then |
+| `witnesses_outlast_bursts_on_the_only_honest_route` | Still expected to fail. It demands 40 draws, among them its own, and expects the same fault with any number of hosts |
+| The simulator's other seeds | The same draw and the same demand. `a_stores_last_relay_brings_enough_witnesses_on_five_draws_of_six` is new, and allows only `suspect` |
+| `a_census_or_groups_that_lack_hosts_fail_the_benchmark` | As strict. Every answer must be judged wrong, and there must be one. Only refusals are passed over. The count alone can make an answer wrong, but `group_tests.rs` shows that the judge sees wrong groups |
+| `hosts_that_are_down_soon_get_only_two_calls_in_a_sweep` | Stricter. It has the same scene and seed, and allows two where it allowed three |
+| `virtual_machines.rs` | Only a function's arguments changed. The six tests of `restored_runs.rs` are new |
+
 ## Every name that is gone
 
 | Was | Successor |
@@ -137,4 +154,4 @@ This was reading, and no search by machine. The earlier fixes were followed thro
 
 ## Verdict
 
-With the mends above, the tests are as strict as they were, but for the one loss that is named. That costs an answer its status, and never its truth. This page judges what the tests demand. Whether they all pass is for a full run to show.
+With the mends above, the tests are as strict as they were, but for the two later changes that are marked, and the one loss that is named. That loss costs an answer its status, and never its truth. This page judges what the tests demand. Whether they all pass is for a full run to show.

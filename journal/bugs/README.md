@@ -533,7 +533,7 @@ Models found these too.
 | J26, J33, J34 | Lists reach a large store slowly on a slow link, and its knocks may be rarer than a NAT remembers. | none | Not attempted. |
 | K1, J2 | A machine resumed from memory under a hypervisor that advances its raw clock votes as if it had forgotten nothing: changes can be lost, and with two and a third holder down, an answer gives 404. | `what_queriers_forget_in_a_resumption_that_nothing_shows_stays_on_the_other_disks` | Checkpointed processes are now noticed. The rest looks like a pause: r3-k1. |
 | 5 | A rollback of only the last 10 s of answers (minutes in a large fleet) is not noticed. | `an_answer_that_an_unnoticed_rollback_lost_is_missing_and_its_id_goes_to_no_other` | The same bytes as a restart: r3-005. |
-| K12 | Where the path with no relay is blocked, one relay can hide a host that is 0.2 s late from a large count. | none | Built and undone: it moved the limit to 0.7 s, and doubled the wait after each crash. r3-k09 |
+| K12 | Where the path with no relay is blocked, one relay can hide a host that is 0.2 s late from a large count. | `a_slightly_late_host_that_one_relay_hides_where_the_path_is_blocked_is_listed_with_a_warning` | Built and undone: it moved the limit to 0.7 s, and doubled the wait after each crash. r3-k09 |
 | K15 | A flood of questions pushes out an outbreak that only its own token has asked about. | `an_outbreak_outlasts_the_flood_of_its_own_token` | Other tokens' outbreaks are now kept. |
 | K16 | On Windows, hashes pass over the files that Windows keeps locked, and a process's `sha256` trusts sizes and times. | none | Other locked files are gaps, and scans go by the change journal. Not run on real Windows. |
 | new | Questions about a list that changes faster than it spreads (40 s at 400,000) stay `incomplete`. | `a_list_that_changes_faster_than_it_spreads_is_whole_on_every_host_now_and_then` | The cost of K47. |
