@@ -247,6 +247,11 @@ fn a_write_through_a_memory_map_is_found_by_the_very_next_scan() {
 
 #[test]
 fn after_a_restore_a_host_does_not_answer_from_the_rule_that_a_name_had_before() {
+    assert!((0..3).any(|_| is_asked_while_it_has_the_old_rule()), "the scene was never set");
+}
+
+/// False if the host's relay brought it the new rule before any question. Any no is a failure.
+fn is_asked_while_it_has_the_old_rule() -> bool {
     let mut rig = Rig::start(3, 1, 1);
     fs::write(rig.path("h0/files/update"), "track2=").unwrap();
     assert_eq!(publish(&rig, "kept", json!({ "yara": RULE })).0, 201);
@@ -260,13 +265,16 @@ fn after_a_restore_a_host_does_not_answer_from_the_rule_that_a_name_had_before()
     assert_eq!(publish(&rig, "skimmer", json!({ "yara": RULE })).0, 201);
     // The newest indicator is scanned for first, so the old rule has its verdict by now.
     await_verdicts(&rig, "indicators.kept", &["h0"], 0);
+    let mut has_failed = false;
     eventually("h0 fails the question, or has the new rule from its relay", || {
         let (_, answer) = rig.ask("indicators.skimmer");
         assert_ne!(answer["complement"], 1, "{answer}");
-        answer["failed_count"] == 1 || answer["count"] == 1
+        has_failed = answer["failed_count"] == 1;
+        has_failed || answer["count"] == 1
     });
     reconfigure(&mut rig, "h0", |config| config.queriers = queriers);
     await_verdicts(&rig, "indicators.skimmer", &["h0"], 0);
+    has_failed
 }
 
 #[test]

@@ -166,6 +166,7 @@ fn play_with_upkeep(seed: u64, disaster: Disaster) {
 fn play_on(rig: Rig, upkeep: Option<Upkeep>, mut kinds: Vec<usize>, seed: u64, disaster: Disaster) {
     let relays = &random_upkeep::RELAYS[..if upkeep.is_some() { 6 } else { 1 }];
     let mut scene = Scene { rig, rng: StdRng::seed_from_u64(seed), secrets: Vec::new(), upkeep };
+    let began_s = jiff::Timestamp::now().as_second();
     kinds.shuffle(&mut scene.rng);
     let first = scene.rng.random_range(0..kinds.len() / 2);
     let second = scene.rng.random_range(first..kinds.len());
@@ -226,9 +227,10 @@ fn play_on(rig: Rig, upkeep: Option<Upkeep>, mut kinds: Vec<usize>, seed: u64, d
         let regained = format!("{key}/{run} {run}");
         after.entry("stray-runs").and_modify(|strays| strays.retain(|it| *it != regained));
     }
-    // What had passed of a cancelled holiday is deleted at any quarter of an hour, with or without a restore.
+    // What had passed of a cancelled holiday is deleted soon after each quarter of an hour.
+    let was_tidied = (began_s - 60) / 900 != jiff::Timestamp::now().as_second() / 900;
     let is_past = |row: &String| row.split_once(" {").is_some_and(|(key, _)| key.contains(' '));
-    let is_due = |row: &String| !is_past(row) || after["holidays"].contains(row);
+    let is_due = |row: &String| !(was_tidied && is_past(row)) || after["holidays"].contains(row);
     before.entry("holidays").and_modify(|holidays| holidays.retain(is_due));
     for (table, was) in &before {
         assert_eq!(after.get(table), Some(was), "{table}");
