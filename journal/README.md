@@ -227,4 +227,4 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [renamed-tests](renamed-tests.md) | Names that stand alone | It lists the old and new names. |
 | [second-reading-of-the-rules](second-reading-of-the-rules.md) | Another reader of every test that the rules of proof changed | Eight were too loose, and one hid a regression. |
 | Tests that the merge changed: [closing](merge-tests-of-the-closing-rule.md), [direct path](merge-tests-of-the-direct-path.md), [formats and groups](merge-tests-of-formats-and-groups.md), [relays and takeover](merge-tests-of-relays-and-takeover.md), [service](merge-tests-of-the-service.md), [lab](merge-tests-of-the-lab.md) | Each old test beside its successor | They list what changed, and why. |
-| [second-reading-of-the-merge](second-reading-of-the-merge.md) | Other models read those changes | Eight kinds had become weaker, and were mended. Two others are looser for a reason, and one loss has no successor. |
+| [second-reading-of-the-merge](second-reading-of-the-merge.md) | Other models read those changes | Ten kinds had become weaker, and were mended. One loss has no successor. |

@@ -49,4 +49,4 @@ The successors' rows are never deleted, so that table grows by one row for each 
 Five of the six tests in `virtual_machines/restored_runs.rs` fail on the old programs, four of them on a certain 0. The other checks that an honest successor is believed.
 
 The seeded restores reach both tables through their kind of change for doubted machines, which now also gives notices and plants a stray. It draws no more random numbers, so each seed plays what it did. They expect the strays that successors become.
-One of them failed once on what had passed of a cancelled holiday. The queriers delete that at any quarter of an hour, and write a quarter again if the backup lacks it. Such a row may now be missing after a restore, and every other holiday is compared as before.
+One of them failed once on what had passed of a cancelled holiday. The queriers delete that at any quarter of an hour, and write a quarter again if the backup lacks it. Such a row may now be missing if a quarter began during the test, and every other holiday is compared as before.

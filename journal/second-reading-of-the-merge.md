@@ -45,12 +45,12 @@ This was reading, and no search by machine. The earlier fixes were followed thro
 
 ## The later changes
 
-Another model, which wrote none of the tests, read those that changed from `d44aa4f6` to `c19b57b0`, and four earlier ones. It ran none.
+Another model, which wrote none of the tests, read those that changed from `d44aa4f6` to `f608c86b`, and four earlier ones. It ran none.
 
 | Test | Verdict |
 |---|---|
-| `after_a_restore_a_host_does_not_answer_from_the_rule_that_a_name_had_before` | **Stricter in one way, and looser in another.** Any no now fails it, where a passing one used to be waited out. But it also accepts the right yes, from a host that already has the new rule. In such a run no host holds the old rule, and no other test of a fleet makes one |
-| `random_restores.rs`: holidays | **Looser, for a reason.** What had passed of a cancelled holiday may be missing after a restore, since the queriers delete that by the clock. So a restore that always lost those rows would pass. Every other holiday is compared as before |
+| `after_a_restore_a_host_does_not_answer_from_the_rule_that_a_name_had_before` | Stricter, once mended. It had come to accept a run in which the host got the new rule before any question, and so tested nothing. It now sets that scene up to three times, and must see the host fail. Any no, in any try, fails the test |
+| `random_restores.rs`: holidays | As strict as the product allows, once mended. It had excused the loss of what had passed of a cancelled holiday in every run. Now it does so only if a quarter of an hour began during the test, or in the minute before, since the queriers then delete those rows |
 | `random_restores.rs`: strays | As strict. It allows a stray for each successor, and compares the rest. `restored_runs.rs` demands the doubt that those bring |
 | `random_restores.rs` and `random_upkeep.rs`: hunts and runs | Stricter. They reach three more tables, and draw no more random numbers. A lost hunt must be named |
 | `kill_leader_and_sweeper`, in the lab's monitors | As strict as before the merge. Both roles lose their memory, though in turn if they are apart. The kill in mid-call is as it was then |
@@ -154,4 +154,4 @@ Another model, which wrote none of the tests, read those that changed from `d44a
 
 ## Verdict
 
-With the mends above, the tests are as strict as they were, but for the two later changes that are marked, and the one loss that is named. That loss costs an answer its status, and never its truth. This page judges what the tests demand. Whether they all pass is for a full run to show.
+With the mends above, the tests are as strict as they were, but for the one loss that is named. That costs an answer its status, and never its truth. This page judges what the tests demand. Whether they all pass is for a full run to show.
