@@ -122,6 +122,7 @@ def hunts_lose_nothing(a: Audit) -> Trials:
                 if shown.get((host, was), inf) < call["t"]
                 and state not in MAY_BECOME[was]
                 and not (was == "not_matched" and (since.may_have_clone(host) or since.may_have_older_disk(host)))
+                and not ((was, state) == ("not_matched", "failed") and has_left(a, host, call["t1"]))
             }
             yield trial(not lost, call["t"], f"{a.describe(call)}, and has {some(lost)}")
             if call["purpose"]:

@@ -559,7 +559,7 @@ class Clients:
 
         def read_all(querier):
             connection = fleet.connect(querier)
-            tables = [f"/v1/{name}" for name in ("fleet", "tokens", "monitors", "quarantine", "keys")]
+            tables = [f"/v1/{name}" for name in ("fleet", "tokens", "monitors", "quarantine", "keys", "clones")]
             tables += self.read_at_the_end
             for path in tables + [f"/v1/queries/{answer}{part}" for answer in answers for part in ("", "/evidence")]:
                 fleet.call(querier, "GET", path, purpose=purpose, connection=connection)
