@@ -487,6 +487,9 @@ impl Querier {
         let topology = &sweep.receipts.topology;
         if is_spoiled && !is_refused {
             self.fleet.trouble.note(now);
+            self.count_poor_answer(now, sweep);
+        } else if !is_spoiled && not_awaited == 0 {
+            self.count_sound_answer();
         }
         self.fleet.droppers.clear(now, sweep, &self.fleet.pings);
         (collected.proofs, collected.suspected_forgers, collected.suspected_relays) =
