@@ -19,7 +19,7 @@ Only the chosen option of each row was built. The others were ruled out by argum
 | What waits for the copy | Requests for witnesses | Holding the sweep itself costs a round trip, and protects nothing: relays learn only from who is asked to testify. They could still have hidden the hosts whose receipts were on their way. |
 | How relays know the successor | Its share of the round numbers | Orders needed higher rounds anyway, so no datagram changed. |
 | Who succeeds | The peer that completes the nearest majority | The nearest peer is lost with the site. Sites in the config would be one more thing to get wrong. |
-| How reach is judged | Pings: stores with a route, top relays, and lost or late pongs | A standing sample of stores. Below the top relays all queriers share the same routes, so reaching more top relays covers every scene that trials were tested on but one: see the limits. |
+| How reach is judged | Pings: stores with a route, top relays, and lost or late pongs | A standing sample of stores. Below the top relays all queriers share the same routes, so reaching more top relays covers every scene that trials were tested on but one: see [poor answers](#poor-answers). |
 
 ## Figures
 
@@ -64,12 +64,28 @@ Lone questions show it better. They took 1.3 to 1.7 s with no fault. If the swee
 - A querier that came back from a freeze took the role again. Its last beat, which claimed more peers, had counted as a lead all the while.
 - A site that was cut off, and back within a question's time, could save as `suspect` what it had failed to hear.
 - A sweeper whose link passed pongs, and one reply in a hundred, looked sound and kept the role. A trial had caught that. A querier whose last sweep missed most of the running hosts now counts as deaf.
+- **A busy sweeper was still called lost.** A forwarded call has the question's own deadline, so it failed just before the question gave up, and any failed call counted as a loss. Now only a change of sweeper does.
+
+## Poor answers
+
+A link can pass pings, and lose the witnesses or under half of the hosts. Trials caught that. Without them the sweeper kept the role, and every answer was `suspect`. Only another querier's sweep can tell such a link from an outage, so the role itself is moved, once, and the users' own questions are the test. Only the chosen options were built.
+
+| Question | Chosen | Others, and why not |
+|---|---|---|
+| What counts | Two poor answers, the second from a sweep that began after the first was given | One answer: any hiccup would move the role. |
+| How soon | As a slight lead, after 3 s more | After 0.45 s: brief outages would move the role too, and a former sweeper would count as unfit to be the successor. |
+| What ends the moves | The former sweeper reports its poor answers for two minutes. A sweeper that sees such a report stays until it has answered well. | Ending the report with the first sound answer: relays could let one through, and move the role again. Trials had that flaw. |
+
+Two minutes is also the longest rest, so relays can do no more by spoiling answers than they could by withholding pongs. The tests are in `takeover/poor_answers.rs`.
+
+One test changed. `a_sweeper_whose_link_passes_pongs_and_few_replies_is_outdone` had come to fail: its sweeps now miss 24 to 45% of the hosts, and it needed over half. It has the same scene and seed, and also accepts the new sign, which takes 3 s to move the role and not 0.45 s. So a new test of that link demands the outcome, on four seeds: the role has moved within the same 12 s, and the next answer is verified.
 
 ## Limits
 
 - A question can be over 0.8 s slower. The successor asks again over the path with no relay, whose replies are not copied, and a far store needs a round trip more. A sweeper that loses only the fleet takes 0.9 s to hand over.
 - The successor does not learn that the fleet was overloaded. Its first answers can then be `suspect` where its forerunner would have refused.
 - If the sweeper and its successor are lost together, or the successor has confirmed nothing for 0.4 s, relays may know of matches that the next sweeper does not. So they may in a monitor's check, which is not resumed. Only the path with no relay then keeps them from hiding those hosts.
-- A link that passes pings, and loses the orders or replies of under half of the hosts, no longer moves the role. Its answers are `suspect`.
+- A link that passes pings and loses witnesses or some hosts costs two `suspect` answers, and those of the next 3 s. A trial could save the first. If the role moved for poor answers in the last two minutes, it costs the rest of that time. If the next sweeper's link has the same fault, the role stays there.
+- If two minutes pass before the next sweeper has given two answers, one long outage moves the role again.
 
 [merge-tests-of-the-service.md](merge-tests-of-the-service.md) lists the tests that were replaced.

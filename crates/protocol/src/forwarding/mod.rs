@@ -39,6 +39,9 @@ pub struct Forwarding<Id, A, R> {
     /// Whether some querier has refused it for now.
     was_busy: bool,
     was_answered: bool,
+    /// Whether this querier has lacked a sweeper, or has had another than one that it asked. A call
+    /// that fails does not show that: a busy sweeper's calls time out too.
+    has_lost_a_sweeper: bool,
     /// The best reply so far.
     reply: (Worth, Result<A, Refused<R>>),
 }
@@ -139,6 +142,7 @@ impl<Id: Copy + PartialEq, A, R> Forwarding<Id, A, R> {
             waits_until: None,
             was_busy: false,
             was_answered: false,
+            has_lost_a_sweeper: false,
             reply,
         }
     }
@@ -146,6 +150,9 @@ impl<Id: Copy + PartialEq, A, R> Forwarding<Id, A, R> {
     /// `reigning` is the sweeper, if one is in reach.
     pub fn next(&mut self, now: Time, reigning: Option<Id>) -> Step<Id, A, R> {
         let Times { collect_until, reply_by, .. } = self.times;
+        let first = self.attempts.first().map(|it| it.sweeper);
+        self.has_lost_a_sweeper |=
+            reigning.is_none_or(|id| first.is_some_and(|it| it != Sweeper::Reigning(id)));
         if self.reply.0 == Worth::Stands {
             return self.finish();
         }
@@ -156,9 +163,6 @@ impl<Id: Copy + PartialEq, A, R> Forwarding<Id, A, R> {
             let may_thaw = now < reply_by && self.attempts.iter().any(|it| it.is_open);
             return match self.reply.0 {
                 Worth::Refusal if may_thaw => Step::WaitUntil(reply_by),
-                Worth::Refusal if self.attempts.iter().all(Attempt::is_live) => {
-                    Step::Reply(Err(Refused::SweeperLate))
-                }
                 _ => self.finish(),
             };
         }
@@ -179,6 +183,11 @@ impl<Id: Copy + PartialEq, A, R> Forwarding<Id, A, R> {
         let travel = if self.is_here(sweeper) { Duration::ZERO } else { REPLY_TRAVEL };
         let within = (collect_until - now).saturating_sub(travel);
         Step::Ask { sweeper, within }
+    }
+
+    /// Whether the question had to be asked again, because its sweeper was lost.
+    pub fn was_moved(&self) -> bool {
+        self.has_lost_a_sweeper && self.attempts.len() > 1
     }
 
     pub fn ended(&mut self, now: Time, attempt: usize, outcome: Outcome<A, R>) {
@@ -267,7 +276,10 @@ impl<Id: Copy + PartialEq, A, R> Forwarding<Id, A, R> {
     }
 
     fn finish(&mut self) -> Step<Id, A, R> {
-        Step::Reply(std::mem::replace(&mut self.reply.1, Err(Refused::SweeperLost)))
+        Step::Reply(match std::mem::replace(&mut self.reply.1, Err(Refused::SweeperLost)) {
+            Err(Refused::SweeperLost) if !self.has_lost_a_sweeper => Err(Refused::SweeperLate),
+            reply => reply,
+        })
     }
 
     fn is_here(&self, sweeper: Sweeper<Id>) -> bool {

@@ -60,6 +60,26 @@ fn a_sweeper_that_is_slow_or_busy_gets_no_rival() {
     assert_eq!(question.next(at(10), Some(2)), Step::Reply(Err(Refused::BySweeper("full"))));
 }
 
+/// The call's own deadline is the question's, so it fails just before the question would give up.
+#[test]
+fn a_sweeper_whose_call_times_out_is_called_lost_only_if_it_was_replaced() {
+    let late = Step::Reply(Err(Refused::SweeperLate));
+    for (reigning, expected) in [(Some(1), late), (Some(2), LOST), (None, LOST)] {
+        let mut question = forwarded();
+        question.ended(at(4750), 0, Outcome::Failed);
+        assert_eq!(question.next(at(4750), reigning), expected);
+    }
+}
+
+#[test]
+fn a_question_that_a_busy_sweeper_has_failed_does_not_count_as_moved() {
+    let mut question = forwarded();
+    question.ended(at(100), 0, Outcome::Failed);
+    assert_eq!(question.next(at(100), Some(1)), Step::WaitUntil(at(900)));
+    assert_asks(question.next(at(900), Some(1)), Sweeper::Alone);
+    assert!(!question.was_moved() && asked_again_at(900).was_moved());
+}
+
 #[test]
 fn a_querier_sweeps_alone_if_it_has_no_sweeper_or_no_other_follows_one_that_fails() {
     assert_asks(new_question().next(at(0), None), Sweeper::Alone);

@@ -49,7 +49,7 @@ impl Fitness {
 
     /// Every route starts at a top relay, and is the same for all queriers from there on. So one that
     /// reaches more of those may hear a store that pings cannot show the other to have lost.
-    fn measures(self, other: Self) -> [(bool, Lead); 9] {
+    fn measures(self, other: Self) -> [(bool, Lead); 10] {
         let loses_less =
             |own: u8, others: u8| 2 * u16::from(own) + LOSS_MARGIN_PERCENT < others.into();
         let (own, others) = (self.fleet, other.fleet);
@@ -63,6 +63,7 @@ impl Fitness {
             ),
             (own.top_relays >= (2 * others.top_relays).max(1), Lead::Wide),
             (has_clearer_link && others.loss_percent > 50, Lead::Wide),
+            (others.answers_poorly && !own.answers_poorly && !own.is_deaf, Lead::Slight),
             (self.peers > other.peers, Lead::Slight),
             (loses_less(self.peer_loss_percent, other.peer_loss_percent), Lead::Slight),
             (has_clearer_link, Lead::Slight),

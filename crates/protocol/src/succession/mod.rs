@@ -59,6 +59,8 @@ pub struct Succession<Id> {
     rest: Duration,
     outdone_at: Time,
     blames_load_until: Time,
+    /// Whether this querier's answers are poor, and another's were too.
+    blames_fleet: bool,
     ticked_at: Time,
     /// How many beats have been sent, and when the next is due.
     beats: u32,
@@ -128,6 +130,7 @@ impl<Id: Copy + Ord> Succession<Id> {
             rest: REST,
             outdone_at: Time::default(),
             blames_load_until: Time::default(),
+            blames_fleet: false,
             ticked_at,
             beats,
             beat_at,
@@ -240,6 +243,12 @@ impl<Id: Copy + Ord> Succession<Id> {
         // If two queriers have heard nobody, it is the fleet that is dark.
         let mut own = self.fitness;
         own.fleet.is_deaf &= !self.in_touch().any(|(_, it)| it.latest.fitness.fleet.is_deaf);
+        // So too if both answer poorly. The role then stays until this one has answered well.
+        let fares_badly = |it: Reach| it.answers_poorly || it.is_deaf;
+        self.blames_fleet = own.fleet.answers_poorly
+            && (self.blames_fleet
+                || self.in_touch().any(|it| fares_badly(it.1.latest.fitness.fleet)));
+        own.fleet.answers_poorly &= !self.blames_fleet;
         let is_overloaded = own.fleet.is_congested && now < self.blames_load_until;
         for peer in self.peers.values_mut().flatten() {
             if is_overloaded {
@@ -313,7 +322,7 @@ impl<Id: Copy + Ord> Succession<Id> {
     fn follow(&mut self, now: Time, reign: Reign<Id>) {
         (self.reign, self.successor, self.handed_at) = (Some(reign), None, None);
         (self.sweeper_seen_at, self.beat_at) = (now, now);
-        (self.rest, self.outdone_at) = (REST, now);
+        (self.rest, self.outdone_at, self.blames_fleet) = (REST, now, false);
         self.peers.values_mut().flatten().for_each(|it| it.leads_since = [None; 2]);
     }
 

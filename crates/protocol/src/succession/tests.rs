@@ -7,6 +7,7 @@ const SOUND: Reach = Reach {
     registry_version: 1,
     stores: 100,
     is_deaf: false,
+    answers_poorly: false,
     top_relays: 6,
     loss_percent: 13,
     is_congested: false,
@@ -197,6 +198,29 @@ fn a_fleet_that_no_sweeper_hears_moves_the_role_once() {
         five.pass(1000);
     }
     assert_eq!(five.reign_of(0..5).epoch, 2);
+}
+
+#[test]
+fn a_fleet_that_made_one_sweeper_deaf_and_the_next_answer_poorly_moves_the_role_once() {
+    let mut five = Five::new(1);
+    five.all[0].set_fitness(Readiness::Ready, Reach { is_deaf: true, ..SOUND });
+    five.pass(1000);
+    let next = five.reign_of(0..5).sweeper;
+    five.all[next].set_fitness(Readiness::Ready, Reach { answers_poorly: true, ..SOUND });
+    five.pass(60_000);
+    assert_eq!(five.reign_of(0..5).epoch, 2);
+}
+
+#[test]
+fn a_sweeper_that_answers_poorly_hands_over_to_its_successor_but_not_to_one_that_reaches_less() {
+    for (others, moves) in [(SOUND, true), (Reach { stores: 99, ..SOUND }, false)] {
+        let mut five = Five::new(1);
+        let successor = five.all[0].roles().successor.unwrap();
+        five.all.iter_mut().for_each(|it| it.set_fitness(Readiness::Ready, others));
+        five.all[0].set_fitness(Readiness::Ready, Reach { answers_poorly: true, ..SOUND });
+        five.pass(3500);
+        assert_eq!(five.reign_of(0..5).sweeper, if moves { successor } else { 0 });
+    }
 }
 
 #[test]

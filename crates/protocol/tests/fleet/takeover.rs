@@ -3,6 +3,7 @@
 mod attacks;
 mod doubts;
 mod own_link;
+mod poor_answers;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 

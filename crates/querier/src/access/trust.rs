@@ -86,8 +86,8 @@ impl Trust {
             return Ok(Grounds::Majority);
         }
         if !self.seems_cut_off() {
-            let reason = "the leader was lost, or this querier has just been cut off: ask again, or \
-                ask another querier";
+            let reason = "the leader did not reply in time, or this querier has just been cut off: ask \
+                again, or ask another querier";
             return Err(Refusal::unavailable(reason).coded(RefusalCode::LeaderLost));
         }
         let reason = format!(

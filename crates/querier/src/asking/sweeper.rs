@@ -232,13 +232,15 @@ impl Sweeper {
         };
         let mut counted = reply.map_err(|refused| match refused {
             // It is the time that was lost which left the next sweeper no room.
-            Refused::BySweeper(refusal) if refusal.is_overload() && attempt > 1 => sweeper_lost(),
+            Refused::BySweeper(it)
+                if question.was_moved()
+                    && (it.is_overload() || it.code == RefusalCode::LeaderLate) =>
+            {
+                sweeper_lost()
+            }
             Refused::BySweeper(refusal) => refusal,
             Refused::SweeperLost => sweeper_lost(),
-            Refused::SweeperLate => {
-                Refusal::unavailable("the sweeper did not reply in time: ask again")
-                    .coded(RefusalCode::LeaderLate)
-            }
+            Refused::SweeperLate => sweeper_late(),
             Refused::OutOfTime => Refusal::unavailable(
                 "too little time was left to hear the fleet: ask again, with no `timeout_ms`",
             )
@@ -532,7 +534,7 @@ impl Sweeper {
             let sweep = async {
                 match self.overlay.claim(claim, asker()).await {
                     Some(resumed) => Ok((resumed?, true)),
-                    None if is_repeat && within < TIME_TO_ASK_AGAIN => Err(sweeper_lost()),
+                    None if is_repeat && within < TIME_TO_ASK_AGAIN => Err(sweeper_late()),
                     None => {
                         Ok((self.overlay.ask_and_listen(question, asker(), until).await?, false))
                     }
@@ -650,6 +652,11 @@ fn claim_for(what: impl Serialize) -> Claim {
 fn sweeper_lost() -> Refusal {
     Refusal::unavailable("the sweeper was lost during this question: ask again")
         .coded(RefusalCode::LeaderLost)
+}
+
+fn sweeper_late() -> Refusal {
+    Refusal::unavailable("the sweeper did not reply in time: ask again")
+        .coded(RefusalCode::LeaderLate)
 }
 
 fn sweeper_out_of_reach() -> Refusal {

@@ -18,7 +18,7 @@ pub use self::{
 };
 use self::{
     heir::Heir,
-    reach::{Hearing, Pongs},
+    reach::{Hearing, Pongs, PoorAnswers},
     testator::Testator,
 };
 use super::{Event, Querier};
@@ -36,6 +36,7 @@ pub struct Takeover {
     heir: Heir,
     pongs: Pongs,
     hearing: Hearing,
+    poor_answers: PoorAnswers,
 }
 
 impl Querier {

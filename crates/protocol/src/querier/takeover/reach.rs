@@ -1,13 +1,14 @@
 //! How well this querier reaches the fleet, in figures that can be held against another's.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tallyproof_registry::RelayId;
 
 use crate::{
     Outbox, Time,
-    querier::Querier,
+    querier::{Querier, sweep::OpenSweep},
+    tuning::TUNING,
     wire::{Frame, Pong},
 };
 
@@ -19,6 +20,9 @@ const PINGS_WEIGHED: f32 = 10.0;
 const CONGESTED_PERCENT: u8 = 30;
 /// So many hosts can be lost with one store, which says nothing of the querier.
 const FEW_HOSTS: usize = 32;
+/// A sweeper that was replaced goes on reporting its poor answers for this long. The next cannot hand
+/// over for the same reason meanwhile, so relays that spoil answers move the role no more often.
+const POOR_ANSWERS_REPORTED_FOR: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reach {
@@ -27,6 +31,8 @@ pub struct Reach {
     pub stores: usize,
     /// Whether its sweeps have heard nobody, or missed most hosts, although its pings may pass.
     pub is_deaf: bool,
+    /// Whether its answers keep lacking hosts or witnesses, and not through load or haste.
+    pub answers_poorly: bool,
     pub top_relays: usize,
     /// Of the pings to the median top relay. A few relays can thus neither fake a bad link nor mask one.
     pub loss_percent: u8,
@@ -46,11 +52,27 @@ pub struct Hearing {
     misses_most: bool,
 }
 
+/// A querier's latest run of poor answers. Pings show nothing of a link that loses only some replies.
+#[derive(Default)]
+pub struct PoorAnswers {
+    first_at: Option<Time>,
+    /// Whether a sweep that began after the first has given one too.
+    have_lasted: bool,
+    /// When this querier was last the sweeper, or swept for itself.
+    in_charge_at: Time,
+}
+
 impl Querier {
     /// Like [`Self::ping`], and says how the earlier pings have fared.
     pub fn gauge_reach(&mut self, now: Time, out: &mut Outbox) -> Reach {
         self.takeover.heir.forget_old(now);
         self.gauge_hearing();
+        let poor = &mut self.takeover.poor_answers;
+        if self.takeover.reign.is_some() {
+            poor.in_charge_at = now;
+        } else if now - poor.in_charge_at > POOR_ANSWERS_REPORTED_FOR {
+            *poor = PoorAnswers::default();
+        }
         let (registry, pongs) = (&self.topology.registry, &self.takeover.pongs.0);
         let is_top =
             |id: &RelayId| registry.relays.get(id.index()).is_some_and(|it| it.parents.is_empty());
@@ -66,6 +88,7 @@ impl Querier {
             registry_version: registry.version,
             stores: self.stores_with_a_route(),
             is_deaf: self.fleet.pings.is_deaf() || self.takeover.hearing.misses_most,
+            answers_poorly: self.takeover.poor_answers.have_lasted,
             top_relays,
             is_congested: top_relays > 0
                 && losses.first().is_some_and(|&it| it > CONGESTED_PERCENT),
@@ -90,6 +113,22 @@ impl Querier {
             }
             _ => hearing.misses_most &= misses_most,
         }
+    }
+
+    /// Takes an answer that lacks too much to be verified. It says something of this querier's link only
+    /// if the sweep was its own from the start, and had room and time.
+    pub(in crate::querier) fn count_poor_answer(&mut self, now: Time, sweep: &OpenSweep) {
+        let had_time = !sweep.was_interrupted() && sweep.awake_for(now) >= TUNING.long_patience;
+        if had_time && sweep.takeovers() == 0 && !self.fleet.overload.explains(sweep.started_at) {
+            let poor = &mut self.takeover.poor_answers;
+            poor.have_lasted |= *poor.first_at.get_or_insert(now) <= sweep.started_at;
+            poor.in_charge_at = now;
+        }
+    }
+
+    /// Takes a sound answer that has waited for the whole fleet.
+    pub(in crate::querier) fn count_sound_answer(&mut self) {
+        self.takeover.poor_answers = PoorAnswers::default();
     }
 
     /// Takes a pong that was authentic and new.
