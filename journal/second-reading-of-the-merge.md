@@ -28,7 +28,7 @@ The last row is the lesson: a test can grow weaker with no line changed, when a 
 | The unit tests of waiting and retrying | They pin the new rule's times. The tests of whole fleets have their old limits |
 | The Python tests | They moved into the package, with the same rejections |
 
-**One loss has no successor.** A poor answer used to be noticed 300 ms early, so that another querier could try before it was given. Now only pings, or a sweep that misses most hosts, move the role. If the sweeper's own link passes pings and loses the witnesses, or a few stores, its answers are `suspect` where another querier's would be `verified`. They say what they lack, so none is wrong. [takeover.md](takeover.md) lists the limit.
+**One loss has no successor.** A poor answer used to be noticed 300 ms early, so that another querier could try before it was given. If the sweeper's own link passes pings and loses the witnesses, or a few stores, it now [hands over](takeover.md#poor-answers) 3 s after its second poor answer. That rule came after this reading. Until then its answers are `suspect` where another querier's would be `verified`. They say what they lack, so none is wrong.
 
 ## Reading for false answers
 

@@ -95,7 +95,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 |  | [A question is refused although its leader only froze for a moment with the answer in hand](new-a-frozen-leaders-answer-is-thrown-away.md) | partly fixed | yes |
 |  | [A host that was cut off when a rotation began is slow to be heard again](new-a-host-is-slow-to-return-after-a-rotation.md) | partly fixed | yes |
 |  | [A hung disk stalls a relay, or an agent that gets new keys](new-a-hung-disk-stalls-a-relay.md) | fixed | yes |
-|  | [A large store on DSL is swamped in about one run in five](new-a-large-store-on-dsl-is-swamped.md) | partly fixed | yes |
+|  | [A large store on DSL is swamped in about one run in five](new-a-large-store-on-dsl-is-swamped.md) | fixed | yes |
 |  | [A lost journal file mixes old data into the new](new-a-lost-journal-mixes-old-data-into-new.md) | fixed | yes |
 |  | [A resumed querier takes questions on a fact that has become sensitive](new-a-mark-made-during-a-pause.md) | fixed | yes |
 |  | [A program that keeps handing over to a child is never among the processes](new-a-process-hands-over-to-its-child.md) | fixed | yes |
@@ -515,7 +515,7 @@ Models found these too.
 | new | By reading, a run that was dismissed before a backup can say no until its check-in, if it resumes within five minutes of a restore. A stray from just before the disks were lost can be missing. | none | [What keepsakes hold](../runs-in-keepsakes.md#what-is-left) |
 | new | After rapid restarts, the doubt `clones` can last 30 s with nothing listed. | none | [Not changed](../overtaken-receipts.md#results) |
 | new | A dropper that answers no pings is never named. | none | It looks dead, and is [gone round](../healing.md#who-is-named). |
-| new | A sweeper whose link passes pings, but loses the witnesses or under half of the hosts, keeps its role. Its answers are `suspect`. | none | [Trials caught this](../takeover.md#limits), and are gone. |
+| new | A sweeper whose link passes pings, but loses the witnesses or some hosts, gives two `suspect` answers and those of the next 3 s before it hands over. | none | [Its limits](../takeover.md#limits) |
 | new | A stall of 3 s or more, on a machine that serves a few stores, makes answers `suspect` or refused until its backlog has gone. | `a_stall_of_three_seconds_costs_no_question_that_is_asked_once_it_is_over` | [Shorter ones cost none](../local-trouble.md) |
 | new | An agent of 0.2.1 gives no value for a group. | none | Its matches are [counted under `too_old`](../extensions.md). |
 | new | A monitor's `last_matched_at` is empty for a host that was silent at the upgrade. | none | [No time was saved](../when-a-host-last-matched.md) |
@@ -556,7 +556,6 @@ Models found these too.
 | 79 | A store on a satellite link that loses everything for 3 s is left out of that answer, since its replies would come too late. It is listed as unheard, and the interval holds it. One that comes back for the last second is counted, but has no time to sign. | `a_far_store_is_counted_however_long_its_losses_last` | [Its entry](79-failing-seeds.md) |
 | 80 | The half hour at 600 questions a minute on 400,000 agents has not been run again, so it is not shown that its spells of `suspect` are gone. | none | [Its entry](80-spells-under-long-load.md) |
 |  | A host that missed a key rotation is unheard for up to about 3 s after the first sweep reaches it, so that question can miss it. If it lost HTTPS too, or was cut off only briefly, or thousands were, that can be 1 s for each 2,000 hosts in the fleet, since it cannot tell how many are returning with it. After an outage of over two keepalives, with or without a rotation, a host with no working neighbour on its LAN first waits up to 12.5 s for its next hello. Answers list it as unheard meanwhile. | `hosts_that_were_cut_off_during_a_rotation_are_heard_within_seconds_of_their_return` | [Its entry](new-a-host-is-slow-to-return-after-a-rotation.md) |
-|  | With the direct path open, at 50 questions a minute, a store of 3,000 hosts on one DSL line sometimes gets a `suspect` answer, where the question should have waited or been refused. | `a_store_of_thousands_on_dsl_is_not_swamped_with_the_direct_path_open` | [Its entry](new-a-large-store-on-dsl-is-swamped.md) |
 |  | A small store on a satellite link that has been dark for as long as the leader has led can be left out of the first answer after it comes back. It is listed as unheard, and the interval holds it. One whose receipts are held up for 3 s is counted, but has no time to sign, so the answer can be `suspect`. So it can if any store loses every request for a witness for over 1.1 s, or for about a second if it owes only one. | `a_small_far_store_that_this_querier_has_never_heard_is_counted_as_soon_as_it_is_back`, `a_far_store_that_is_counted_at_the_last_moment_also_signs` | [Its entry](new-ten-thousand-fresh-seeds.md) |
 |  | A store of thousands of hosts on a link of 1 Mbit/s, whose hosts cannot use their LAN, may not be heard in full within one question's time. Nor may one whose own stolen hosts flood its link. The rest are listed as unheard, the interval holds them, and the answer can be `suspect`. | `every_promise_is_kept_when_a_single_sweep_nearly_fills_a_link`, `a_large_store_is_heard_in_full_while_its_own_hosts_flood_its_uplink` | [Its entry](new-the-last-hosts-of-large-and-far-stores.md) |
 |  | If every querier moves at once, the path with no relay does not work for up to 15 minutes. | none | [Its entry](r3-new-moved-querier-is-ignored.md) |

@@ -1,6 +1,6 @@
 # A large store on DSL is swamped in about one run in five
 
-**State:** partly fixed
+**State:** fixed
 
 **How it showed.** Once simulated queriers sent terms, the test of 3,000 hosts on one DSL line gave a `suspect` answer. It did so with 3 of the terms 1 to 16, and with 4 if relays ignore terms. No answer was wrong.
 
@@ -11,8 +11,6 @@ A store's parts share its link, so the last of them can starve while most keep u
 
 **Checked.** A real outage looks the same. In two stores of 450 hosts, with one host in twelve dead and twelve hosts 0.9 s slow, that rule refused all of 80 questions, even at one a second. Without it, each was answered. Counting only the hosts that had lately been heard still refused all questions for the first 3 to 5 s of the outage. An outage that is never reported is worse than a false alarm, so the rule is gone.
 
-**Test.** With the new timing core, `a_store_of_thousands_on_dsl_is_swamped_in_no_term` in `crates/lab/src/simulator/load.rs` passes in all 32 terms. It blocks the direct path. `a_store_of_thousands_on_dsl_is_not_swamped_with_the_direct_path_open` is expected to fail. `an_outage_in_large_stores_that_have_a_few_slow_hosts_has_no_question_refused` and `hiding_that_looks_like_large_stores_on_full_links_is_flagged_too` in `crates/protocol/tests/fleet/modest_load.rs` guard against such a rule.
+**Test.** With the new timing core, `a_store_of_thousands_on_dsl_is_swamped_in_no_term` in `crates/lab/src/simulator/load.rs` passes in all 32 terms. It blocks the direct path. `a_store_of_thousands_on_dsl_is_not_swamped_with_the_direct_path_open` passes too. `an_outage_in_large_stores_that_have_a_few_slow_hosts_has_no_question_refused` and `hiding_that_looks_like_large_stores_on_full_links_is_flagged_too` in `crates/protocol/tests/fleet/modest_load.rs` guard against such a rule.
 
 **Cost.** None.
-
-**Still open.** With the direct path open, at 50 questions a minute, a store of 3,000 hosts on one DSL line sometimes gets a `suspect` answer, where the question should have waited or been refused.

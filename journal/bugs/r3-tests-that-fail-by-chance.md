@@ -39,9 +39,10 @@ Each of the first two passed 100 times of 100 on three cores that 12 fleets kept
 ## With the tests side by side
 
 - `moving_a_match_that_has_not_said_no_is_no_recovery` failed once. A monitor's second check came 0.3 s after its first, and the test killed a host in it, between its receipt and its witness. Every later check was rightly `suspect`. The scene now waits for the second check.
-- `a_backup_may_be_restored_on_several_queriers` failed once, beside other builds: for 60 s after the restored queriers started, fewer than three were ready. **It is not traced,** and may be a fault. It did not recur in over 360 runs, of which one failed earlier, in taking the backup, with 16 at once on two cores.
+- `a_backup_may_be_restored_on_several_queriers` failed once, beside other builds: for 60 s after the restored queriers started, fewer than three were ready. **It is not traced,** and may be a fault. It did not recur in over 360 runs, of which one failed earlier, in taking the backup, with 16 at once on two cores. It passed 191 more under stress. Once, with syncs of 150 ms on starved cores, a new fleet had no leader for 60 s, and in such runs pre-votes timed out, apparently in `kinship::check`.
 - At loads of 350 and 850, from builds beside them, 2 and 24 tests of the lab failed. Two of the 24 also showed something real about [a querier with no majority](../no-majority.md). All pass on quieter cores.
 - `a_share_that_hangs_is_a_gap_and_hides_no_other_file` failed once, on four cores that builds shared: its scan by path did not say that it could not read the share, and the test did not print what it said. With four copies beside 30 busy loops on three cores, three failed the same assertion, and the fourth was stopped. There the scan by hash, which runs at the lowest priority, said that it ran out of time, which is a gap too. That is the likely cause, though the scan by path has not been seen to do it. By reading, `clean` needs the share to have answered, and the stopped `bindfs` has only one thread. The test now prints the verdicts.
 - `a_querier_syncs_the_name_of_every_directory_and_blob_file_of_its_ledger` failed once on a line of `strace` that names no path. By reading, that was a call's `resumed` half, or a line that was still being written. It now passes over both.
-- `physical_hosts_whose_disks_are_rolled_back_or_emptied_say_no_again_by_themselves` failed once, with [the patch for runs without leave](../handover.md#still-open-as-a-tester-found-on-the-real-programs) applied: for 90 s some host did not say no. **It is not traced.** It may be that patch, or the race that a crash loop shows.
-- `the_benchmark_measures_the_loss_that_was_asked_for` once measured 17.7%, where it demands 18%. The benchmark took the datagrams received between two readings from those sent, so whatever was on its way at either reading counted. With six labs on three cores, 24 runs gave 10.6 to 41.0%, from at least 31,000 datagrams each, where chance gives 19.5 to 20.5%. It now counts the drops themselves, and 12 such runs gave 19.6 to 20.3%.
+- `physical_hosts_whose_disks_are_rolled_back_or_emptied_say_no_again_by_themselves` failed twice. It was [the product](../overtaken-receipts.md), and is mended.
+- `the_benchmark_measures_the_loss_that_was_asked_for` once measured 17.7%, where it demands 18%. The measurement was wrong at the edges of its window: on crowded cores it ranged from 10.6 to 41%. Drops are now counted where they happen, and it ranges from 19.6 to 20.3%.
+- `after_a_restore_a_host_does_not_answer_from_the_rule_…` failed once, when the relay brought the host its new rule before any question. It now sets its scene again in that case, and any no fails it.

@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use rayon::prelude::*;
 use tallyproof_protocol::{
     Ticket,
     wire::{Content, Down, FromAgent, Kind, Up, Work},
@@ -211,7 +212,7 @@ fn stores_with_two_dead_relays_have_found_the_third_before_the_next_question() {
 
 #[test]
 fn every_such_store_has_found_it() {
-    (3..15).for_each(|seed| find_the_third(seed, 0));
+    (3..15).into_par_iter().for_each(|seed| find_the_third(seed, 0));
 }
 
 fn find_the_third(seed: u64, may_wait: usize) {
@@ -259,7 +260,9 @@ fn aggregates_that_stolen_agents_spoil_are_not_taken_for_congestion() {
 
 #[test]
 fn stolen_agents_depose_no_primary_whatever_is_lost() {
-    (4..64).for_each(|seed| spoil_aggregates(World::with_stores(3000, 20, 45, 3, seed)));
+    (4..64)
+        .into_par_iter()
+        .for_each(|seed| spoil_aggregates(World::with_stores(3000, 20, 45, 3, seed)));
 }
 
 fn spoil_aggregates(mut world: World) {

@@ -2,6 +2,7 @@
 
 use std::{cell::Cell, collections::BTreeSet, rc::Rc, time::Duration};
 
+use rayon::prelude::*;
 use tallyproof_protocol::{
     Outbox, Reach, Time,
     wire::{Down, FromAgent, Kind, Order, Request, ToAgent, Work},
@@ -382,7 +383,9 @@ fn questions_that_queue_behind_a_deep_overload_are_seldom_suspect() {
 
 #[test]
 fn they_are_suspect_on_no_seed() {
-    (3..30).for_each(|seed| assert_none_is_suspect(on_thirty_lans(1500, seed, None), 350));
+    (3..30)
+        .into_par_iter()
+        .for_each(|seed| assert_none_is_suspect(on_thirty_lans(1500, seed, None), 350));
 }
 
 fn assert_none_is_suspect(mut world: World, micros: u64) {
