@@ -52,6 +52,9 @@ pub const FRAME: Target = Target {
             Kind::Call => _ = decoded::<Call>(frame),
             Kind::ToSource => _ = decoded::<Missing>(frame),
             Kind::HuntRequest | Kind::HuntReply => _ = frame.peek::<([u8; 12], Vec<u8>)>(),
+            Kind::Farewell | Kind::FarewellSaved => {
+                _ = decoded::<tallyproof_protocol::farewell::Farewell>(frame)
+            }
             Kind::FromAgent => {
                 if let Some(FromAgent::Collected { receipts, .. }) = decoded(frame) {
                     let mut merged = Aggregate::default();

@@ -136,7 +136,13 @@ impl Forger<'_> {
                 }
                 encode(ToAgent::Ask { relay, sweep: sweep.id(), stamp, copies, request })
             }
-            Kind::Pong | Kind::Call | Kind::ToSource | Kind::HuntRequest | Kind::HuntReply => None,
+            Kind::Pong
+            | Kind::Call
+            | Kind::ToSource
+            | Kind::HuntRequest
+            | Kind::HuntReply
+            | Kind::Farewell
+            | Kind::FarewellSaved => None,
             Kind::Poll => {
                 let poll: Poll = decode(body)?;
                 encode(Poll { sweep: find(poll.sweep)?.id(), ..poll })

@@ -1,4 +1,5 @@
 //! Sends the agent's notices: "on" until its run has leave, and "off" at shutdown, for at most 3 s.
+//! That goes as a [farewell](tallyproof_protocol::farewell) if it can, and otherwise over HTTPS.
 
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 use std::thread;
@@ -9,8 +10,9 @@ use tallyproof_api::client::{Client, ClientConfig, Reply};
 use tallyproof_api::clones::ADVICE;
 use tallyproof_api::identity::CheckIn;
 use tallyproof_api::notice::{Notice, Notifier, Power, START_ANYWAY_AFTER, longest_retry};
-use tallyproof_net::Waker;
-use tallyproof_protocol::{Agent, Leave, Time};
+use tallyproof_net::{Driver, Link, Waker};
+use tallyproof_protocol::farewell::{Farewell, Leaver};
+use tallyproof_protocol::{Agent, Leave, Node, Time};
 use tallyproof_registry::{Credentials, SecretKey};
 
 use crate::config::AgentConfig;
@@ -236,21 +238,35 @@ impl Notices {
     /// Ends this machine's runs, for a clone that has been given an identity of its own.
     pub fn depart(&self) {
         self.notifier.claim(|it| (it.has_other_key, it.lacks_leave) = (true, true));
-        self.send_off().ok();
+        self.send_off(Instant::now() + STOP_WITHIN).ok();
     }
 
     /// Call this only after the agent has stopped answering, because a later receipt would mark the
     /// host as on again.
-    pub fn switch_off(&self) -> Result<()> {
+    pub fn switch_off(&self, agent: &Agent, driver: &mut Driver<impl Link>) -> Result<()> {
         // So that a copy of this run's memory is found when it is resumed.
         self.next_turn();
         lock(&self.lineage).hand_over();
-        self.send_off()
+        let deadline = Instant::now() + STOP_WITHIN;
+        self.notifier.set(Power::Off);
+        let is_plain = *self.progress() == Progress::Granted && self.notifier.has_nothing_to_add();
+        if is_plain && self.say_farewell(agent, driver) { Ok(()) } else { self.send_off(deadline) }
     }
 
-    fn send_off(&self) -> Result<()> {
+    /// Returns whether a querier has saved it. Those that a firewall blocks are not tried.
+    fn say_farewell(&self, agent: &Agent, driver: &mut Driver<impl Link>) -> bool {
+        let (credentials, mut turn) = (agent.credentials(), 0);
+        self.notifier.claim(|it| turn = it.turn.0);
+        let farewell = Farewell { serial: self.notifier.next_serial(), run: self.run(), turn };
+        let queriers = credentials.store_config.direct.iter().enumerate();
+        let queriers = queriers.filter(|it| agent.has_direct_path(it.0)).map(|it| *it.1).collect();
+        let mut leaver = Leaver::new(driver.now(), credentials, farewell, queriers);
+        while leaver.wake_at().is_some() && driver.run_once(&mut leaver).is_ok() {}
+        leaver.is_saved()
+    }
+
+    fn send_off(&self, deadline: Instant) -> Result<()> {
         self.notifier.set(Power::Off);
-        let deadline = Instant::now() + STOP_WITHIN;
         let (sender, outcomes) = mpsc::channel();
         let mut failure = anyhow!("no querier replied within {STOP_WITHIN:?}");
         let mut querier = usize::from(rand::random::<u8>());

@@ -206,7 +206,7 @@ fn answer_as(
     if has_other_key(config, key) {
         notices.note_other_key();
     }
-    match notices.switch_off() {
+    match notices.switch_off(&agent, driver) {
         Ok(()) => tracing::info!("gave notice of switching off"),
         Err(error) => tracing::warn!("cannot give notice, so this host will be unheard: {error:#}"),
     }

@@ -167,6 +167,17 @@ impl Notifier {
         state.taken.is_some() && !state.claim.lacks_leave
     }
 
+    /// The serial of its next notice, as far as it knows.
+    pub fn next_serial(&self) -> u32 {
+        self.state().serial
+    }
+
+    /// Whether a notice of switching off would say nothing new of its machine.
+    pub fn has_nothing_to_add(&self) -> bool {
+        let Claim { twin, has_other_key, .. } = self.state().claim;
+        self.has_leave() && twin.is_none() && !has_other_key
+    }
+
     /// Whether the host's `latest` notice is from another agent, and displaced one of ours. If so, this
     /// run has lost its leave.
     pub fn yields_to(&self, latest: &Notice) -> bool {

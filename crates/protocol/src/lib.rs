@@ -8,6 +8,7 @@
 
 mod agent;
 pub mod content;
+pub mod farewell;
 pub mod forwarding;
 mod node;
 mod querier;

@@ -174,7 +174,8 @@ async fn serve<L: Link>(
     let handover = Handover::start(core.ledger(), core.fleet(), core.overlay(), ledger_runtime);
     let trust = Trust::start(core.ledger(), &core.config);
     let (sweeper, pipeline) = core.start_asking(standing.clone(), admission.clone(), trust.clone());
-    let webhooks = core.start_monitors(standing.clone(), (&sweeper, pipeline.clone()), outbound, last_copy);
+    let webhooks =
+        core.start_monitors(standing.clone(), (&sweeper, pipeline.clone()), outbound, last_copy);
     let keepsakes = Keepsakes::start(core.ledger(), core.fleet(), presence.expired.clone());
     tokio::spawn(milestones::follow(core.ledger(), keepsakes.clone()));
     let hunts = Shelf::start(&standing);
@@ -308,6 +309,7 @@ impl Core {
         tokio::spawn(presence.clone().follow());
         tokio::spawn(leases.clone().follow());
         tokio::spawn(leases.clone().write(notices));
+        tokio::spawn(leases.clone().save_farewells(self.overlay()));
         tokio::spawn(leases.clone().compact());
         tokio::spawn(leases.clone().follow_sweeps(self.overlay(), findings.back_on));
         tokio::spawn(quarantine::record(self.ledger(), self.fleet(), self.name(), findings.proofs));

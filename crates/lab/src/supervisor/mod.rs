@@ -1,6 +1,7 @@
 //! `up`: starts this machine's part of a fleet, and looks after it until told to stop.
 
 mod absent;
+mod farewells;
 mod faults;
 mod fleet;
 mod hosts;

@@ -1,7 +1,8 @@
 //! `switch-off`, and its part of `heal`. The supervisor knows every key, so it gives notice for the
-//! simulated agents, with the shipped code and through the real API, over shared connections.
+//! simulated agents, with the shipped code: by farewells, and then over shared connections.
 
 use std::{
+    fs,
     path::Path,
     thread,
     time::{Duration, Instant},
@@ -11,9 +12,13 @@ use anyhow::{Context, Result, ensure};
 use rayon::{ThreadPoolBuilder, prelude::*};
 use tallyproof_api::hosts::HostPage;
 use tallyproof_api::notice::{Notifier, Power};
-use tallyproof_registry::AgentId;
+use tallyproof_protocol::farewell::Farewell;
+use tallyproof_registry::{AgentId, Credentials, Registry};
 
-use super::fleet::{Fleet, order_all};
+use super::{
+    farewells,
+    fleet::{Fleet, order_all},
+};
 use crate::{inventory, meter::Role, node::Order};
 
 /// A notice waits about 100 ms for its batch, so this many at once make about 2,000 a second.
@@ -31,18 +36,37 @@ impl Fleet {
         agents.retain(|agent| self.plan.own_agents().contains(&agent.index()));
         // Hosts that are down for good give no notice.
         agents.retain(|&agent| !self.plan.link_model.uneven.is_absent(agent));
+        let farewells = self.farewells_of(&agents)?;
         self.change(|_, role, faults| {
             if role == Role::Agents {
                 faults.switched_off.extend(&agents);
             }
         })?;
+        let began = Instant::now();
+        let unsaved = match self.plan.no_direct_path {
+            true => agents.clone(),
+            false => farewells::say(&farewells, self.plan.own_ip(), &self.plan.link_model)?,
+        };
+        let (all, took) = (agents.len(), began.elapsed());
+        eprintln!("{} of {all} farewells were acknowledged in {took:.1?}", all - unsaved.len());
         let seed = self.plan.seed;
         // A simulated host keeps its memory while it is off, and so is still in its first run.
         let notifier = |&id: &AgentId| (id, Notifier::of_run(id, seed.key("agent", id.index()), 0));
         let new = agents.par_iter().filter(|agent| !self.notifiers.contains_key(agent));
         self.notifiers.append(&mut new.map(notifier).collect());
-        self.give_notice(&agents, Power::Off)
+        self.give_notice(&unsaved, Power::Off)
             .context("the hosts are silent, but not all gave notice")
+    }
+
+    /// Under the fleet's first key. After a rotation, notice is given over HTTPS instead.
+    fn farewells_of(&self, agents: &[AgentId]) -> Result<Vec<(Credentials, Farewell)>> {
+        let registry = Registry::from_bytes(&fs::read(self.layout.registry())?)?;
+        let (fleet_key, serials) = (self.plan.seed.key("fleet", 0), &self.serials);
+        let of = |&agent: &AgentId| {
+            let serial = serials.get(&agent).copied().unwrap_or(1);
+            (registry.credentials(&fleet_key, agent), Farewell { serial, run: 0, turn: 0 })
+        };
+        Ok(agents.par_iter().map(of).collect())
     }
 
     /// Gives notice for the hosts that `heal` has started. With too few queriers up, this is put
@@ -56,7 +80,8 @@ impl Fleet {
         }
         let deadline = Instant::now() + RELINK_WITHIN;
         self.give_notice(&started, Power::On)?;
-        started.iter().for_each(|agent| drop(self.notifiers.remove(agent)));
+        let ended = started.iter().filter_map(|agent| self.notifiers.remove_entry(agent));
+        self.serials.extend(ended.map(|(agent, it)| (agent, it.next_serial())));
         let agents = self.plan.own_agents().len();
         while Instant::now() < deadline {
             let agent_pools = self.pool_processes();

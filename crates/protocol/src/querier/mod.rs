@@ -58,6 +58,7 @@ pub use self::{
 };
 use crate::{
     Node, Outbox, Time,
+    farewell::Farewells,
     tuning::TUNING,
     wire::{Announcement, Definitions, Down, Frame, FromAgent, Hint, Kind, Prompt, Sweep, Up},
 };
@@ -79,6 +80,7 @@ pub struct Querier {
     fleet: FleetState,
     earlier: EarlierMatches,
     paths: Paths,
+    farewells: Farewells,
     /// When the next idle sweep is due, and then one instant on both the monotonic and the Unix
     /// clock, for dating that sweep. `None` if idle sweeps are off.
     idle_sweep: Option<(Time, (Time, u64))>,
@@ -128,6 +130,7 @@ impl Querier {
             paths: Paths::new(u64::from_be_bytes(
                 Bytes::truncated(&blake3::derive_key("tallyproof knock cookies v1", &seed)).0,
             )),
+            farewells: Farewells::default(),
             idle_sweep: None,
             recheck: None,
             awake_at: None,
@@ -331,6 +334,11 @@ impl Querier {
 
     pub fn set_definitions(&mut self, definitions: Definitions) {
         self.fleet.definitions = definitions;
+    }
+
+    /// Those that have come since the last call. They excuse nobody until they are saved as notices.
+    pub fn take_farewells(&mut self) -> Farewells {
+        std::mem::take(&mut self.farewells)
     }
 
     /// A host stops before its notice is saved, so open sweeps take new notices too.
@@ -576,6 +584,7 @@ impl Node for Querier {
         Frame::parse(datagram).and_then(|frame| match frame.kind {
             Kind::FromChild => self.take_and_copy(now, frame, datagram),
             Kind::FromAgent => self.take_direct(now, from, frame, out),
+            Kind::Farewell => self.farewells.take(&self.topology, from, frame),
             Kind::Pong => self
                 .fleet
                 .pings

@@ -53,6 +53,10 @@ pub enum Kind {
     HuntRequest,
     /// A piece of the reply to that, encrypted, from the agent with this ID.
     HuntReply,
+    /// [`Farewell`](crate::farewell::Farewell), from the agent with this ID to a querier.
+    Farewell,
+    /// The same message, from a querier that has saved it.
+    FarewellSaved,
 }
 
 impl Kind {
@@ -122,7 +126,15 @@ pub fn addressee(datagram: &[u8]) -> Option<AgentId> {
 /// Whether a datagram is between an agent and a relay or querier.
 pub fn is_on_uplink(datagram: &[u8]) -> bool {
     Frame::parse(datagram).is_some_and(|it| {
-        matches!(it.kind, Kind::ToAgent | Kind::FromAgent | Kind::HuntRequest | Kind::HuntReply)
+        matches!(
+            it.kind,
+            Kind::ToAgent
+                | Kind::FromAgent
+                | Kind::HuntRequest
+                | Kind::HuntReply
+                | Kind::Farewell
+                | Kind::FarewellSaved
+        )
     })
 }
 

@@ -4,6 +4,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tallyproof_hunts::{Piece, Request};
 use tallyproof_protocol::content::{Catalogue, Cover};
+use tallyproof_protocol::farewell::Farewell;
 use tallyproof_protocol::wire::{
     AGENT_VERSION, Aggregate, Announcement, Call, Contents, Definitions, Down, Errand, Frame,
     FromAgent, Kind, LinkKey, Missing, MovedStore, Order, Poll, Pong, Prompt, QueriersHash, Seats,
@@ -79,6 +80,7 @@ fn add_messages(samples: &mut Samples, examples: &Examples, version: u8) {
             Kind::ToSource => add_kind::<Missing>,
             Kind::HuntRequest => add_secret_kind::<Request>,
             Kind::HuntReply => add_secret_kind::<Piece>,
+            Kind::Farewell | Kind::FarewellSaved => add_kind::<Farewell>,
         };
         add(samples, examples, kind);
     }

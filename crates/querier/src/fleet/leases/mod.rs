@@ -3,6 +3,7 @@
 //! long as its store should be open and is not. A restore ends every one, since it may have lost what did.
 
 mod ended;
+mod farewells;
 mod log;
 mod table;
 mod writer;

@@ -49,7 +49,7 @@ impl Leases {
         }
     }
 
-    async fn append(
+    pub(super) async fn append(
         &self,
         entries: &[Entry],
         ended: &EndedBy<'_>,
