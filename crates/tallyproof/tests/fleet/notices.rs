@@ -66,6 +66,28 @@ fn an_agent_that_is_stopped_is_switched_off_and_one_that_is_killed_is_not() {
     assert!(second["next"].is_null());
 }
 
+/// An agent reads its certificate authority for each notice over HTTPS, so without that it can give none.
+#[test]
+fn a_farewell_alone_switches_a_host_off_and_its_next_run_is_no_clone() {
+    let mut rig = Rig::start(3, 1, 2);
+    let ca_cert = fs::read(rig.path("h0/ca.pem")).unwrap();
+    let is_certain = |rig: &Rig| rig.ask("false").1["certain"] == true;
+    eventually("it has leave, and its path is open", || {
+        let shown = rig.run(&["host", "show", "h0", "--json"]);
+        serde_json::from_str::<Value>(&shown).unwrap()["direct_path"] == "open" && is_certain(&rig)
+    });
+    fs::remove_file(rig.path("h0/ca.pem")).unwrap();
+    assert!(rig.stop("h0", Signal::TERM));
+    await_leases(&rig, 3, 1);
+    let log = fs::read_to_string(rig.path("h0.log")).unwrap();
+    assert!(log.contains("gave notice of switching off"), "{log}");
+
+    fs::write(rig.path("h0/ca.pem"), ca_cert).unwrap();
+    rig.launch("h0");
+    await_leases(&rig, 3, 0);
+    eventually("its no counts again", || is_certain(&rig));
+}
+
 #[test]
 fn replayed_and_forged_notices_are_refused_by_every_querier() {
     let mut rig = Rig::start(3, 1, 2);
