@@ -309,6 +309,7 @@ impl Core {
         tokio::spawn(presence.clone().follow());
         tokio::spawn(leases.clone().follow());
         tokio::spawn(leases.clone().write(notices));
+        tokio::spawn(leases.clone().save_farewells(self.overlay()));
         tokio::spawn(leases.clone().compact());
         tokio::spawn(leases.clone().follow_sweeps(self.overlay(), findings.back_on));
         tokio::spawn(quarantine::record(self.ledger(), self.fleet(), self.name(), findings.proofs));
