@@ -19,3 +19,5 @@ Groups were estimated from witnesses that carried 64 bytes of a value. They are 
 | `datagrams_change_only_with_their_version` | That, and `datagrams_on_the_links_of_agents_change_only_with_their_own_version` | Each kind of link has its own samples. Those of the agents' messages are the lines of `fd6e1ac4`. |
 
 The draft's `checks.rs` and `extract.rs` went with its monitors and its report. Its `a_registry_that_may_lack_hosts_rules_nothing_out_whatever_else_is_wrong` tested its own wording of an interval with no upper end, and we kept ours.
+
+`a real agent gives all the entries that its answer had to cut short`, in the console, now uses twenty hashes for two, since values are whole up to 1 KiB. What it demands is the same.

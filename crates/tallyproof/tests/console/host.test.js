@@ -95,7 +95,8 @@ test("a real agent gives all the entries that its answer had to cut short", asyn
   const clean = OTHERS.slice(0, 40).map((it) => ({ ...it, facts: { ran: [] } }));
   const [lab, browser] = await Promise.all([startLab(clean), startBrowser()]);
   const tallyproof = (line) => lab.tallyproof(...line.split(" "));
-  const ran = ["a", "b"].map((digit) => digit.repeat(64));
+  // A value is cut at 1 KiB.
+  const ran = Array.from({ length: 20 }, (_, n) => `a${10 + n}`.padEnd(64, "b"));
   await tallyproof(`enrol agent --host ${HOST} --store s7 --region west --dir till`);
   const [config, facts] = [join(lab.dir, "till/agent.toml"), join(lab.dir, "till/facts")];
   writeFileSync(config, readFileSync(config, "utf8").replace("/etc/tallyproof/facts.d", facts));
