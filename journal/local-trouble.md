@@ -31,4 +31,4 @@ The dark hosts also filled the bound of the path with no relay, which then left 
 
 ## Hosts that switch off together
 
-This is [still open](bugs/r3-j28-hosts-switch-off-together.md).
+They now give notice [in one datagram](farewells.md).

@@ -1,7 +1,7 @@
 # Notices of switching off
 
 An agent that stops signs a numbered notice, and the queriers append notices to the ledger in batches and keep each host's
-greatest entry in memory. For sleep, systemd stops the agent and starts it again, so the agent has no code for it.
+greatest entry in memory. For sleep, systemd stops the agent and starts it again, so the agent has no code for it. Most notices of switching off now go [in one datagram](farewells.md).
 
 ## The problem
 

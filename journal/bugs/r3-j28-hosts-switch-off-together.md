@@ -1,6 +1,6 @@
 # Answers are `suspect` while many hosts switch off in one instant
 
-**State:** open.
+**State:** open for agents of 0.2.1, and for hosts whose direct path is blocked. The others now give notice [in one datagram](../farewells.md).
 
 **Found by** a model measuring [a day at full size](../opening-hours.md#a-day-at-full-size).
 
@@ -15,10 +15,6 @@
 
 At `482f67fe`, on [three more seeds](../full-size-after-the-fixes.md#a-days-events), 169 of 170 were verified while hosts switched off 3,000 at a time, and 124 of 125 while they switched on together. Both misses were `suspect`, for lack of a witness. Closing all at once was not run again.
 
-**Not built.** An agent could go on answering until a querier is ready for its notice. But it has 3 s to stop, in which about a tenth of those notices fit. One notice for a whole store would fit, and needs a host that may speak for the others.
+No rule of the sweep can mend it. Until a notice comes, the querier has the same bytes as from relays that hide 30% of the fleet, which must be `suspect`. And an agent tries for only 3 s, so outside the lab most of those notices would never come.
 
-No rule of the sweep can mend it. Until a notice comes, the querier has the same bytes as from relays that hide 30% of the fleet, which must be `suspect`. So the word has to come sooner. One datagram from each host, over the path with no relay, would need no signature and no disk. It is a new message on agents' links, and the sweeper would have to hold it against replays until the notice is saved.
-
-Quicker batches would not do: at 0.8 ms each, 120,000 notices take the queriers 96 CPU-seconds.
-
-**Test.** `answers_are_verified_while_the_notices_of_hosts_that_stopped_together_come_in` in `crates/protocol/tests/fleet/outages.rs` is expected to fail.
+**Test.** `answers_are_verified_while_the_notices_of_hosts_that_stopped_together_come_in` in `crates/protocol/tests/fleet/outages.rs` has notices that come over HTTPS, and is expected to fail.
