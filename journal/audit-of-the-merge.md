@@ -1,13 +1,13 @@
 # The audit of the merge
 
 A model that wrote none of the code ran [the audit](../audit/README.md) on a release build of `d1793f26`, which has the sweeper, healing, exact groups and hunts.
-Nothing that was confirmed was lost. No host gave a wrong yes or no, and no interval missed. Ten rows broke, for the six causes below.
+Nothing that was confirmed was lost. No host gave a wrong yes or no, and no interval missed. In the full run ten rows broke, for the first five causes below.
 
 | Seed | Scenes | Questions | Rows kept | Broken | Untested |
 |---|---|--:|--:|---|---|
 | 362177496 | All, with 240 hosts, in 34 minutes | 9,924 | 94 | B2, B11, D1, D12, D22, D23, D25, D61, A23, A40 | A37 |
 | 77 | Six clones of frozen hosts, with 80 hosts | 667 | 61 | A40 | 43 rows |
-| 78 | A restore, and then five such clones | | | Only its list of clones was read | |
+| 78 | A restore, and then five such clones | 765 | 63 | D1, D14, D61 | 39 rows |
 
 The full run had four cores for its first 19 minutes, and then eight. The machine's other cores were building and testing. A37 needs `--sites`, which was not run, so no link had a delay.
 
@@ -20,6 +20,8 @@ The full run had four cores for its first 19 minutes, and then eight. The machin
 | D1, D25, D23 | 15 of 4,009 due questions got 429, as 40 agents crashed and restarted, and as about 190 started at once. One `tallyproof ask` was told that the sweeper was lost, and it was not. The four cores were 81 to 100% busy in those seconds, and a request that only reads the ledger took up to 4.7 s. None came with eight cores. | Probably starved cores, not proven. `37038c91` has since changed when a busy sweeper is called lost |
 | A23 | 12 of 412 streams had under five events a second. In the seven whose times were read, the first came late or never. A stream begins only once a majority has confirmed its token, so it is silent during an election. Some came with no fault, on full cores. | Open. Older than the merge, and [seen before](audit-of-0.2.1.md) |
 | A40 | Eight hosts that had just started said no to a hunt, were revoked while it was asking them again, and became `failed`. The program means to do that, and the manual did not say so. | **The checker was widened** to allow it, for a host that has left the fleet |
+| D1, with seed 78 | Two small counts were `incomplete` after 1.6 s, 18 and 40 s after the restore. Each lacked one host, and the path with no relay was down. | Open. It fits [the 75 s after a querier starts](audit-of-0.2.1.md) |
+| D14, with seed 78 | A frozen host was one of four in a scope, and the answer was `verified`. Its copy had answered in its place, as a failure, and the interval held. | The row makes no exception for a clone, as D4 does. It is left so |
 
 ## What held
 
