@@ -34,7 +34,6 @@ The checker reads nothing else. Where something takes time, `t` is when it began
 
 import hashlib
 import json
-import lzma
 import threading
 import time
 
@@ -68,7 +67,7 @@ def hash_of(data):
 def load(path):
     """The events in order of time, and the bodies by their hashes."""
     events, texts = [], {}
-    with (lzma.open if str(path).endswith(".xz") else open)(path, "rt") as file:
+    with open(path) as file:
         for event in map(json.loads, file):
             if event["kind"] == "text":
                 texts[event["hash"]] = event["text"]

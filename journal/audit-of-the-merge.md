@@ -10,6 +10,7 @@ Nothing that was confirmed was lost. No host gave a wrong yes or no, and no inte
 | 78 | A restore, and then five such clones | 765 | 63 | D1, D14, D61 | 39 rows |
 
 The full run had four cores for its first 19 minutes, and then eight. The machine's other cores were building and testing. A37 needs `--sites`, which was not run, so no link had a delay.
+The self-test told 86 lies in the full run's history, and all were caught. Three more, about late records (A19, A21 and A22), found no place in it.
 
 ## What broke them
 
@@ -37,7 +38,7 @@ The full run had four cores for its first 19 minutes, and then eight. The machin
 ## How the audit changed
 
 It aimed every fault at the ledger's leader, which need no longer sweep. The draft chose one of the two roles at random, so a run tried each scene on only one. Now 15 scenes are played once for each role, and those that test what the queriers remember harm both at once.
-Short hunts run behind every scene. The draft's rows for its monitors are left out, and so is its saved history, which has an older format.
+Short hunts run behind every scene. The draft's rows for its monitors are left out, and so are its saved history, which has an older format, and the script that tests the checker on it.
 
 Five earlier rows now allow something that they did not, each because the product or the scenes changed:
 
