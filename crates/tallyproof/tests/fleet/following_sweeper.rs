@@ -1,5 +1,7 @@
 //! A sweeper that does not lead the ledger still says no false no.
 
+mod lagging_successor;
+
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tallyproof_api::notice::{Notifier, Power};
