@@ -88,7 +88,7 @@ fn a_resumed_sweep_names_a_silent_host_that_its_successor_learns_had_matched() {
 }
 
 #[test]
-fn a_resumed_sweep_is_not_saved_if_its_successor_learns_that_the_indicators_have_changed() {
+fn a_resumed_sweep_is_not_believed_if_its_successor_learns_that_the_indicators_have_changed() {
     let publish = |rig: &Rig| {
         let rule = json!({ "yara": r#"rule Skimmer { strings: $a = "track2=" condition: $a }"# });
         rig.client.put("/v1/indicators/skimmer", &rule).unwrap().success().unwrap();
@@ -99,5 +99,6 @@ fn a_resumed_sweep_is_not_saved_if_its_successor_learns_that_the_indicators_have
         rig.client.delete("/v1/indicators/skimmer").unwrap().success().unwrap();
     };
     let (answer, is_of_that_sweep) = resumed_reply("indicators.skimmer", publish, withdraw);
-    assert!(!is_of_that_sweep || answer["saved"] != true, "{answer}");
+    let is_doubted = answer["doubts"].as_array().unwrap().contains(&json!("no_majority"));
+    assert!(!is_of_that_sweep || is_doubted, "{answer}");
 }
