@@ -55,6 +55,21 @@ Only the chosen options were built, so the others have no measurements.
 
 Beside the sync, a question makes a few reads of single rows. The other steps are skipped unless their table has changed, and questions share them. One step always runs, on the thread that writes the evidence: the sweep's excused hosts are checked against the lists, in time proportional to those lists.
 
+## What the tests notice
+
+`following_sweeper.rs` runs a sweeper that does not lead. Its `lagging_successor.rs` freezes the successor while the ledger changes, and then has it resume a sweep. Guards were switched off in the real program, to see which tests fail.
+
+| Switched off | The test that fails |
+|---|---|
+| The sync beside the sweep | Only the one with no majority. On loopback a copy catches up before any answer. |
+| Doubts about copies | A copy has called the leader |
+| Reading notices after the sync, and checking excused hosts against them | A host has told the leader that it is back |
+| Reading earlier matches from the ledger | The next sweeper remembers a match |
+| Reading them after the sync | A resumed sweep names a silent match |
+| Noticing newer indicators | A resumed sweep about changed indicators |
+| The check for replaced runs, and doubts about copies | A resumed sweep with a replaced run. Either guard alone keeps it passing. |
+| Giving earlier matches to a sweep that ended before the sync | None: in these scenes the sweep outlasts the election. |
+
 ## Limits
 
 - An answer waits 250 ms at most for its matches and strays to be committed. A slower write goes on beside the saving of the answer, as it did at the leader.

@@ -24,7 +24,7 @@ const SILENT: &str = "h3";
 fn resumed_reply(
     question: &str,
     set_up: impl Fn(&Rig),
-    meanwhile: impl Fn(&Rig, usize),
+    meanwhile: impl Fn(&mut Rig, usize),
 ) -> (Value, bool) {
     let scene = |_| {
         let mut rig = Rig::start(3, 3, HOSTS);
@@ -36,11 +36,12 @@ fn resumed_reply(
         rig.await_hosts(first, HOSTS);
         set_up(&rig);
         rig.signal(SILENT, Signal::STOP);
+        let client = rig.client.for_one_question();
         let reply = thread::scope(|scope| {
-            let reply = scope.spawn(|| rig.client.ask_at((first + 2) % 3, question, None));
+            let reply = scope.spawn(|| client.ask_at((first + 2) % 3, question, None));
             thread::sleep(Duration::from_millis(400));
             rig.signal(&successor, Signal::STOP);
-            meanwhile(&rig, first);
+            meanwhile(&mut rig, first);
             rig.signal(&sweeper, Signal::STOP);
             rig.signal(&successor, Signal::CONT);
             reply.join().unwrap().and_then(|it| it.json::<Value>()).ok()
@@ -55,8 +56,8 @@ fn resumed_reply(
 
 #[test]
 fn a_resumed_sweep_takes_no_no_from_a_run_that_its_successor_learns_was_replaced() {
-    let replace_the_run = |rig: &Rig, sweeper| {
-        rig.signal("h0", Signal::TERM);
+    let replace_the_run = |rig: &mut Rig, sweeper| {
+        rig.stop("h0", Signal::TERM);
         let run = another_run_of(rig, "h0");
         run.set(Power::On);
         eventually("the next run has leave", || {
@@ -94,7 +95,7 @@ fn a_resumed_sweep_is_not_believed_if_its_successor_learns_that_the_indicators_h
         rig.client.put("/v1/indicators/skimmer", &rule).unwrap().success().unwrap();
         eventually("all are clean", || rig.ask("indicators.skimmer").1["complement"] == HOSTS);
     };
-    let withdraw = |rig: &Rig, sweeper| {
+    let withdraw = |rig: &mut Rig, sweeper| {
         rig.client.prefer(sweeper);
         rig.client.delete("/v1/indicators/skimmer").unwrap().success().unwrap();
     };
