@@ -20,4 +20,4 @@ Groups were estimated from witnesses that carried 64 bytes of a value. They are 
 
 The draft's `checks.rs` and `extract.rs` went with its monitors and its report. Its `a_registry_that_may_lack_hosts_rules_nothing_out_whatever_else_is_wrong` tested its own wording of an interval with no upper end, and we kept ours.
 
-`a real agent gives all the entries that its answer had to cut short`, in the console, now uses twenty hashes for two, since values are whole up to 1 KiB. What it demands is the same.
+`a real agent gives all the entries that its answer had to cut short` and `a host's entries that are cut short lead to the rest`, in the console, now use twenty hashes for two, since values are whole up to 1 KiB. What they demand is the same.

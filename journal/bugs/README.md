@@ -316,7 +316,7 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | 106 | [An outbreak in a slow store is refused as "the leader was lost"](r3-106-outbreak-in-a-slow-store-is-refused.md) | fixed | `a_trial_refutes_only_an_answer_that_lacks_what_it_has_brought` |
 | 107 | [A querier that is briefly cut off saves a false `suspect`](r3-107-briefly-cut-off-querier-saves-suspect.md) | fixed | `a_querier_that_is_briefly_cut_off_saves_no_suspect_answer` |
 | 108 | [A question with little time blames a healthy fleet](r3-108-short-timeout-is-saved-as-suspect.md) | fixed | `no_short_timeout_makes_a_healthy_fleet_suspect` |
-| J28 | [Answers are `suspect` while many hosts switch off in one instant](r3-j28-hosts-switch-off-together.md) | open | none |
+| J28 | [Answers are `suspect` while many hosts switch off in one instant](r3-j28-hosts-switch-off-together.md) | partly fixed | none |
 | J35 | [The path with no relay outlasts a question that has queued](r3-j35-direct-path-outlasts-a-question.md) | fixed in virtual time, and not confirmed at full size | `a_question_with_little_time_left_has_the_missing_hosts_asked_soon_enough` |
 | J38 | [`waited_for` says `replies` although silent hosts held the answer up](r3-j38-waited-for-says-replies.md) | fixed | `witnesses_that_follow_a_long_wait_for_silent_stores_do_not_hide_it` |
 | K5 | [A copy that has every answer says no for its original](r3-k05-copy-that-is-as-new-as-its-original.md) | open | `a_copy_that_has_every_answer_does_not_say_no_for_its_original` |
@@ -525,7 +525,7 @@ Models found these too.
 | K34 | At 400,000 uneven agents and 600 a minute, 4 of 900 were refused. A starved machine has not been tried again. | none | r3-k34, and [the latest runs](../where-the-time-goes.md) |
 | K35 | In 0.2.1, with loss in bursts of 200 ms at that size and rate, 39% were verified and the rest refused. On a starved machine, some are refused at 50 a minute too. | none | r3-k34: sweeps count as overloaded with half the cores idle |
 | K47 | Items much larger than 10,000 addresses probably still spoil answers at 400,000 hosts on one machine. | none | not measured again |
-| J28 | If 30% of 400,000 hosts stop in one instant, answers are `suspect` for 40 s, until their notices are saved. Over 70 s, 169 of 170 were verified. | `answers_are_verified_while_the_notices_of_hosts_that_stopped_together_come_in` | traced, no fix: r3-j28-hosts-switch-off-together.md |
+| J28 | If 30% of 400,000 hosts stop in one instant, with agents of 0.2.1 or no direct path, answers are `suspect` until their notices are saved. | `answers_are_verified_while_the_notices_of_hosts_that_stopped_together_come_in` | [Farewells](../farewells.md) mend it for the others |
 | new | If 400,000 hosts start within seconds, queriers drop millions of knocks, which are repeated. | none | traced, no fix: r3-new-knocks-overflow-at-the-start.md |
 | J32 | Answers warn that the path with no relay was down while any unheard host has not knocked since the querier started. | `a_host_that_died_before_the_querier_started_is_no_sign_that_the_path_is_down` | Left: such a host looks like one that is hidden behind a firewall, and tests require that warning. |
 | K57 | On a slow link the direct path can leave a host in reach unheard. | `a_large_store_on_a_slow_link_is_heard_in_two_sweeps_at_once_with_the_direct_path_open` | Not traced. It fails 1 to 2 s after many hosts return. Seed 9,704,651 now passes, perhaps only since its losses moved. |

@@ -6,7 +6,8 @@ import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { signedIn, startBrowser, startLab } from "./lab.js";
 
-const HASHES = ["a", "b"].map((digit) => digit.repeat(64));
+// Enough for a value that is cut.
+const HASHES = Array.from({ length: 20 }, (_, n) => `a${10 + n}`.padEnd(64, "b"));
 const hosts = Array.from({ length: 600 }, (_, n) => ({
   host: `till-${n}`,
   store: `s${n % 12}`,
