@@ -61,6 +61,7 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [where-the-time-goes](where-the-time-goes.md) | The merged timing core, at 400,000 hosts | A median of 2.5 to 2.8 s, against 2.8 to 3.1. At 600 a minute, 896 of 900 verified against 660. |
 | [local-trouble](local-trouble.md) | Holding sweeps back from a stalled machine, and waiting for it | On virtual time, a stall of 2 s cost 49 answers of 90, and now none. |
 | [healing](healing.md) | Skipping a dead hop, over promoting or removing relays | With the top relays dead, no answer had a count for 285 s, until an operator removed them. |
+| [drills-at-full-size](drills-at-full-size.md) | What each fault costs among 400,000 hosts | No answer was wrong, but every fault missed its target. |
 | [farewells](farewells.md) | A notice of switching off in one datagram | 120,000 were saved in 1.6 s, against 40 s. |
 | [audit-of-the-merge](audit-of-the-merge.md) | The audit, with a sweeper, healing, exact groups and hunts | Nothing lost, and no wrong verdict. Ten rows broke. |
 | [extensions](extensions.md) | A version for each kind of link, and a number for each new field | In one upgrade, answers were verified again after 4.5 s, with agents of 0.2.1. |
