@@ -84,3 +84,15 @@ Every refusal here said `overloaded`. That includes two of the ten grouped quest
 The `suspect` answers from before a fifth was hidden were all asked in the last 1.1 s before it, so they were still open.
 
 On each seed, `answer groups` began with groups of one host, and named that host. No question matched the whole fleet, so the text of 10,000 values in one answer was not shown.
+
+## One more run of three scenes
+
+These ran once each at `9b710ac6`, which has both later changes, on a machine whose host withheld cores. So they settle little.
+
+| Scene | Cores withheld | Result |
+|---|--:|---|
+| `drill`, with no fault and with a lossy site | About 7 | 61 of 72 and 71 of 71 missed, and none was wrong. The lack of cores probably explains the first, but no run has shown that the new rule for poor answers does not. |
+| `hunt stack` | About 7 | The fleet took 125 s to start, and the run was ended before the stack had a result. |
+| `scripts/a-day instant`, at 50 questions a minute | About 2 | As 120,125 hosts switched off at once, 40 of 40 were verified. It was ended before they had switched on. |
+
+For the lossy site, the three reasons that were printed all came from a querier that could not reach the others in time: it could not confirm a save or a token, or was too busy.

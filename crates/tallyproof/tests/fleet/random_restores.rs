@@ -221,6 +221,10 @@ fn play_on(rig: Rig, upkeep: Option<Upkeep>, mut kinds: Vec<usize>, seed: u64, d
     // A restore bars the keys that came and went since the backup.
     let is_due = |bar: &String| before["bars"].contains(bar) || !bar.contains("key/");
     after.entry("bars").and_modify(|bars| bars.retain(is_due));
+    // Empty disks turn h0 away if it calls meanwhile, and that change comes back too.
+    if disaster == Disaster::RestoredLate {
+        after.entry("turned-away").and_modify(|rows| rows.retain(|it| !it.contains(r#"\"h0\""#)));
+    }
     // It also brings back as a stray a successor that the backup lacks.
     for row in before.get("successor-runs").into_iter().flatten() {
         let (key, run) = row.split_once(' ').unwrap();
