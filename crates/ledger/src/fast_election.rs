@@ -1,10 +1,13 @@
-//! Elects a new leader as soon as the old one is known to be gone.
+//! Elects a new leader as soon as the old one is known to be gone, or to be poorly linked.
 //!
 //! `openraft` waits out the lease and then a random 300 to 600 ms. Here, a leader whose port
 //! refuses connections loses its lease at once, and when a lease ends the followers stand for
 //! election in a fixed order, one per time slot. Each starts with a pre-vote, so a majority must
 //! agree that the leader is gone. No read or write relies on a lease, so a mistake costs at most an
 //! election. `openraft`'s timers remain the fallback.
+//!
+//! A poorly linked leader loses its lease too. It does not hand over, since its last entries would take
+//! seconds to reach its heir.
 
 use std::convert::Infallible;
 use std::io;
@@ -30,6 +33,13 @@ const SLOTS_EACH: usize = 2;
 const REDIALS: usize = 3;
 const REDIAL_PAUSE: Duration = Duration::from_millis(5);
 
+#[derive(Clone, Copy, PartialEq)]
+enum Cause {
+    Dead,
+    Silent,
+    PoorlyLinked,
+}
+
 /// To be run only once this querier may stand for election.
 pub async fn run(node: &Node, raft: &Raft) -> Infallible {
     let (mut leaders, mut dial_time) = (node.leader.subscribe(), Duration::ZERO);
@@ -39,15 +49,19 @@ pub async fn run(node: &Node, raft: &Raft) -> Infallible {
             _ = leaders.changed().await;
             continue;
         };
-        let dead = tokio::select! {
-            () = port_closed(node, leader, &mut dial_time) => true,
-            _ = leaders.wait_for(|now| *now != Some(leader)) => false,
+        let mut poorly_linked = node.poorly_linked.subscribe();
+        let cause = tokio::select! {
+            () = port_closed(node, leader, &mut dial_time) => Cause::Dead,
+            _ = leaders.wait_for(|now| *now != Some(leader)) => Cause::Silent,
+            _ = poorly_linked.wait_for(|all| all.contains(&leader)) => Cause::PoorlyLinked,
         };
         let vote = raft.metrics().borrow_watched().vote;
         if vote.committed && vote.leader_id.node_id == leader {
-            node.dead_leader.send_replace(dead.then_some(vote));
-            replace(node, raft, vote, dead, LONGEST_SLOT.min(SLOT + dial_time)).await;
+            node.dead_leader.send_replace((cause == Cause::Dead).then_some(vote));
+            replace(node, raft, vote, cause, LONGEST_SLOT.min(SLOT + dial_time)).await;
             node.dead_leader.send_replace(None);
+        } else {
+            sleep(FIRST_SLOT).await;
         }
     }
 }
@@ -77,23 +91,31 @@ async fn port_closed(node: &Node, peer: NodeId, dial_time: &mut Duration) {
 
 /// Stands for election in this querier's slots, until an election begins or the leader is heard
 /// again.
-async fn replace(node: &Node, raft: &Raft, vote: Vote, dead: bool, slot: Duration) {
+async fn replace(node: &Node, raft: &Raft, vote: Vote, cause: Cause, slot: Duration) {
     let leader = vote.leader_id.node_id;
-    if dead {
+    if cause != Cause::Silent {
         // A transfer to the leader itself only ends the lease, for the rest of this term.
         _ = raft.handle_transfer_leader(TransferLeaderRequest::new(vote, leader, None)).await;
     }
-    let followers: Vec<_> = node.config.peers.keys().copied().filter(|id| *id != leader).collect();
+    let (mut followers, poor): (Vec<_>, Vec<_>) = (node.config.peers.keys().copied())
+        .filter(|id| *id != leader)
+        .partition(|id| !node.is_poorly_linked(*id));
+    followers = followers.repeat(SLOTS_EACH);
+    followers.extend(poor.into_iter().filter(|_| cause != Cause::PoorlyLinked));
     let mut pause = FIRST_SLOT;
-    for (turn, follower) in followers.repeat(SLOTS_EACH).into_iter().enumerate() {
+    for follower in followers {
         sleep(std::mem::replace(&mut pause, slot)).await;
-        let heard_again = !dead && node.leader.borrow().is_some();
-        if heard_again || raft.metrics().borrow_watched().vote != vote {
+        let is_over = match cause {
+            Cause::Dead => false,
+            Cause::Silent => node.leader.borrow().is_some(),
+            Cause::PoorlyLinked => !node.is_poorly_linked(leader),
+        };
+        if is_over || raft.metrics().borrow_watched().vote != vote {
             return;
         }
-        let lets_others_go_first = turn < followers.len() && node.links.are_lossy();
-        if follower == node.config.id && !lets_others_go_first {
+        if follower == node.config.id {
             _ = raft.trigger().elect(true).await;
         }
     }
+    sleep(FIRST_SLOT).await;
 }

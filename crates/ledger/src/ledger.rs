@@ -113,7 +113,17 @@ impl Ledger {
         if status.ready && lacks_copies {
             return Status { ready: false, reason: Some(too_few_disks().reason), ..status };
         }
+        if status.ready && self.is_poorly_linked() {
+            let reason = "this querier's links to most of the others lose packets: ask another";
+            return Status { ready: false, reason: Some(reason.into()), ..status };
+        }
         status
+    }
+
+    /// Local. Whether its links to a majority lose many packets, while another querier's do not. TCP
+    /// then moves some 30 kB/s, so that one should do the work.
+    pub fn is_poorly_linked(&self) -> bool {
+        self.node.is_poorly_linked(self.id())
     }
 
     /// Local. [`Status::caught_up`], without reading the disk.

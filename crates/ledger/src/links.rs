@@ -1,123 +1,184 @@
-//! Which queriers are fit to lead, by their pulses. It has no I/O and no clock.
+//! Which links between queriers lose packets, and which queriers that leaves without a sound majority.
+//! It has no I/O and no clock.
 //!
-//! A lost packet makes one pulse far slower than the next, which distance does not. So does a pause of
-//! the other querier, which only that one can tell from a loss.
+//! Small exchanges with a peer each have a connection to themselves. TCP repeats a lost packet no sooner
+//! than after 200 ms, so a later exchange overtakes that one. Distance, a full queue and a pause of either
+//! querier hold all up alike. Each querier passes its counts on in its pulses, so the others can agree
+//! that it is poorly linked even if they hear little from it.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
-use std::sync::{Mutex, MutexGuard};
-use std::time::Duration;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
 
-const PULSES_KEPT: usize = 32;
-/// TCP repeats a lone packet no sooner than after 200 ms.
-const COST_OF_A_LOSS: Duration = Duration::from_millis(150);
+/// An exchange has lost a packet if it ends this long after a later one.
+const OVERTAKEN_BY: Duration = Duration::from_millis(70);
+/// A link is lossy if its two ends have seen `MANY_LOSSES` in their latest few exchanges, and sound if
+/// they have seen `FEW_LOSSES` at most in all that they keep. A little loss everywhere is thus neither.
+const LATEST_FEW: usize = 12;
+const MANY_LOSSES: usize = 3;
+const EXCHANGES_KEPT: usize = 64;
 const FEW_LOSSES: usize = 1;
-const MANY_LOSSES: usize = 4;
-/// Outlasts the pulses that the others keep, even from far away.
-const PAUSES_KEPT_FOR: Duration = Duration::from_secs(20);
+/// A lossy link has lucky moments.
+const POOR_FOR_AT_LEAST: Duration = Duration::from_secs(2);
 
 /// What a querier says of itself in reply to a pulse.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Pulse {
     /// False while it catches up, has a failing disk, or is about to stop.
     is_willing: bool,
-    /// On the worst link that it needs for a majority. `None` if too few queriers reply.
-    losses: Option<usize>,
-    /// Whether a low figure means anything: it has timed enough pulses, and does not keep pausing.
-    is_settled: bool,
+    /// For each querier that replies to it.
+    #[serde(default)]
+    seen: BTreeMap<NodeId, Losses>,
+}
+
+/// Losses in a row count as one, so that a short outage makes no link lossy.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Losses {
+    lately: usize,
+    in_all: usize,
+    exchanges: usize,
 }
 
 pub struct Links {
+    own: NodeId,
     others_needed: usize,
-    state: Mutex<State>,
-}
-
-#[derive(Default)]
-struct State {
     is_retiring: bool,
-    /// How long this querier has run since each of its latest pauses.
-    pauses: Vec<Duration>,
     peers: BTreeMap<NodeId, Link>,
+    poor_until: BTreeMap<NodeId, Instant>,
 }
 
 #[derive(Default)]
 struct Link {
     /// Oldest first.
-    trips: Vec<Duration>,
+    exchanges: VecDeque<Exchange>,
+    /// `None` if it has failed to reply since.
     last_reply: Option<Pulse>,
+    replied_at: Option<Instant>,
+}
+
+struct Exchange {
+    began: Instant,
+    overtaken_at: Option<Instant>,
+    ended: Option<Instant>,
 }
 
 impl Link {
-    fn losses(&self) -> usize {
-        self.trips.windows(2).filter(|it| it[0] > it[1] + COST_OF_A_LOSS).count()
+    fn losses(&self, now: Instant) -> Losses {
+        let is_lost = |it: &Exchange| {
+            it.overtaken_at.is_some_and(|at| at + OVERTAKEN_BY <= it.ended.unwrap_or(now))
+        };
+        let lost = Vec::from_iter(self.exchanges.iter().rev().map(is_lost));
+        let runs = |lost: &[bool]| lost.chunk_by(PartialEq::eq).filter(|it| it[0]).count();
+        let lately = runs(&lost[..lost.len().min(LATEST_FEW)]);
+        Losses { lately, in_all: runs(&lost), exchanges: lost.len() }
     }
 }
 
 impl Links {
-    pub fn new(majority: usize) -> Self {
-        Self { others_needed: majority - 1, state: Mutex::default() }
+    pub fn new(own: NodeId, others: impl Iterator<Item = NodeId>) -> Self {
+        let peers = BTreeMap::from_iter(others.map(|it| (it, Link::default())));
+        let others_needed = peers.len().div_ceil(2);
+        Self { own, others_needed, is_retiring: false, peers, poor_until: BTreeMap::new() }
     }
 
-    pub fn retire(&self) {
-        self.state().is_retiring = true;
+    pub fn retire(&mut self) {
+        self.is_retiring = true;
     }
 
-    pub fn note(&self, peer: NodeId, took: Duration, reply: Option<Pulse>) {
-        let mut state = self.state();
-        let link = state.peers.entry(peer).or_default();
-        link.last_reply = reply;
-        link.trips.extend(reply.map(|_| took));
-        link.trips.drain(..link.trips.len().saturating_sub(PULSES_KEPT));
+    /// Notes a small request, on a connection that is already open.
+    pub fn begin(&mut self, peer: NodeId, now: Instant) {
+        let Some(Link { exchanges, .. }) = self.peers.get_mut(&peer) else { return };
+        exchanges.push_back(Exchange { began: now, overtaken_at: None, ended: None });
+        exchanges.drain(..exchanges.len().saturating_sub(EXCHANGES_KEPT));
     }
 
-    /// Takes a sleep of this querier, which `took` longer than was `meant` if it was paused.
-    pub fn note_sleep(&self, meant: Duration, took: Duration) {
-        let pauses = &mut self.state().pauses;
-        pauses.iter_mut().for_each(|age| *age += meant);
-        pauses.retain(|&age| age < PAUSES_KEPT_FOR);
-        pauses.extend((took > COST_OF_A_LOSS).then_some(Duration::ZERO));
-    }
-
-    pub fn pulse(&self, is_sound: bool) -> Pulse {
-        let state = self.state();
-        let replying = state.peers.values().filter(|it| it.last_reply.is_some());
-        let mut losses = Vec::from_iter(replying.clone().map(Link::losses).chain([0]));
-        losses.sort_unstable();
-        let settled = replying.filter(|it| it.trips.len() == PULSES_KEPT).count();
-        Pulse {
-            is_willing: is_sound && !state.is_retiring,
-            losses: losses.get(self.others_needed).copied(),
-            is_settled: settled >= self.others_needed && state.pauses.len() <= FEW_LOSSES,
+    /// Notes the reply to the request that `began` then. One that gets none stays open.
+    pub fn end(&mut self, peer: NodeId, began: Instant, now: Instant) {
+        let Some(link) = self.peers.get_mut(&peer) else { return };
+        link.replied_at = Some(now);
+        for exchange in link.exchanges.iter_mut().filter(|it| it.ended.is_none()) {
+            if exchange.began < began {
+                exchange.overtaken_at.get_or_insert(now);
+            } else if exchange.began == began {
+                exchange.ended = Some(now);
+            }
         }
     }
 
-    pub fn are_lossy(&self) -> bool {
-        self.pulse(true).losses >= Some(MANY_LOSSES)
+    /// Whether the peer replies, but some exchanges with it have lately been held up, and others have not.
+    pub fn is_losing(&self, peer: NodeId, now: Instant) -> bool {
+        self.replies(peer) && self.peers[&peer].losses(now).lately > FEW_LOSSES
+    }
+
+    pub fn has_replied_since(&self, peer: NodeId, since: Instant) -> bool {
+        self.peers.get(&peer).is_some_and(|it| it.replied_at >= Some(since))
+    }
+
+    /// Takes the peer's pulse, or `None` once it has stopped replying.
+    pub fn hear(&mut self, peer: NodeId, reply: Option<Pulse>) {
+        let Some(link) = self.peers.get_mut(&peer) else { return };
+        if reply.is_none() {
+            link.exchanges.retain(|it| it.ended.is_some());
+        }
+        link.last_reply = reply;
+    }
+
+    pub fn replies(&self, peer: NodeId) -> bool {
+        self.peers.get(&peer).is_some_and(|it| it.last_reply.is_some())
+    }
+
+    pub fn pulse(&self, is_sound: bool, now: Instant) -> Pulse {
+        let replying = self.peers.iter().filter(|(_, it)| it.last_reply.is_some());
+        let seen = replying.map(|(&id, it)| (id, it.losses(now))).collect();
+        Pulse { is_willing: is_sound && !self.is_retiring, seen }
+    }
+
+    /// The queriers that need a lossy link for a majority, while a willing one has sound links to one.
+    pub fn poorly_linked(&mut self, is_sound: bool, now: Instant) -> BTreeSet<NodeId> {
+        let own = self.pulse(is_sound, now);
+        let all = BTreeMap::from_iter(self.replies_heard().chain([(self.own, &own)]));
+        // What both ends of each link of a querier have seen.
+        let links = |id: NodeId| {
+            let all = &all;
+            let seen = move |by: NodeId, of: NodeId| all[&by].seen.get(&of).copied();
+            let ends = all.keys().map(move |&other| [seen(id, other), seen(other, id)]);
+            ends.filter(|it| it.iter().any(Option::is_some)).map(|it| it.map(Option::unwrap_or_default))
+        };
+        let is_well_linked = |id| {
+            let is_sound = |[a, b]: &[Losses; 2]| {
+                a.in_all + b.in_all <= FEW_LOSSES && a.exchanges.min(b.exchanges) >= LATEST_FEW
+            };
+            links(id).filter(is_sound).count() >= self.others_needed
+        };
+        let is_poor = |&&id: &&NodeId| {
+            let is_lossy = |[a, b]: &[Losses; 2]| a.lately + b.lately >= MANY_LOSSES;
+            let (lossy, others): (Vec<_>, Vec<_>) = links(id).partition(is_lossy);
+            !lossy.is_empty() && others.len() < self.others_needed
+        };
+        if all.iter().any(|(&id, it)| it.is_willing && is_well_linked(id)) {
+            let poor = Vec::from_iter(all.keys().filter(is_poor).copied());
+            self.poor_until.extend(poor.into_iter().map(|id| (id, now + POOR_FOR_AT_LEAST)));
+        }
+        self.poor_until.retain(|_, until| now < *until);
+        self.poor_until.keys().copied().collect()
     }
 
     /// The querier that should lead once this one has stopped.
     pub fn heir(&self) -> Option<NodeId> {
-        self.best(|_| true)
+        let able = |(_, it): &(_, &Pulse)| it.is_willing && it.seen.len() >= self.others_needed;
+        let rank = |&(id, it): &(NodeId, &Pulse)| {
+            let losses: usize = it.seen.values().map(|it| it.lately).sum();
+            (!self.poor_until.contains_key(&id), it.seen.len(), Reverse(losses))
+        };
+        self.replies_heard().filter(able).max_by_key(rank).map(|it| it.0)
     }
 
-    /// A querier with sound links, if this one's links are lossy.
-    pub fn better_leader(&self) -> Option<NodeId> {
-        self.are_lossy().then(|| self.best(|it| it.is_settled && it.losses <= Some(FEW_LOSSES)))?
-    }
-
-    fn best(&self, will_do: impl Fn(&Pulse) -> bool) -> Option<NodeId> {
-        let state = self.state();
-        let replies = state.peers.iter().filter_map(|(&id, link)| Some((id, link.last_reply?)));
-        let able = replies.filter(|(_, it)| it.is_willing && it.losses.is_some() && will_do(it));
-        able.max_by_key(|(_, it)| (it.is_settled, Reverse(it.losses))).map(|it| it.0)
-    }
-
-    fn state(&self) -> MutexGuard<'_, State> {
-        self.state.lock().expect("no panic under this lock")
+    fn replies_heard(&self) -> impl Iterator<Item = (NodeId, &Pulse)> {
+        self.peers.iter().filter_map(|(&id, link)| Some((id, link.last_reply.as_ref()?)))
     }
 }
 
@@ -125,47 +186,71 @@ impl Links {
 mod tests {
     use super::*;
 
-    const SOUND: Pulse = Pulse { is_willing: true, losses: Some(0), is_settled: true };
-
-    /// One of five queriers, whose `n`th pulse to each peer takes so many milliseconds.
-    fn links(reply: Pulse, trip_ms: impl Fn(NodeId, u64) -> u64) -> Links {
-        let links = Links::new(3);
-        for (peer, n) in (2..=5).flat_map(|peer| (0..40).map(move |n| (peer, n))) {
-            links.note(peer, Duration::from_millis(trip_ms(peer, n)), Some(reply));
+    /// Five queriers exchange pulses every 100 ms for 10 s. `trip_ms` is given the two ends, the lower
+    /// first, and when an exchange begins. Returns whom querier 5 ever takes for poorly linked, and when first.
+    fn poorly_linked(
+        is_willing: impl Fn(NodeId) -> bool,
+        trip_ms: impl Fn([NodeId; 2], u64) -> u64,
+    ) -> Vec<(NodeId, u64)> {
+        let start = Instant::now();
+        let at = |ms| start + Duration::from_millis(ms);
+        let others = |id| (1..=5).filter(move |&it| it != id);
+        let mut all = BTreeMap::from_iter((1..=5).map(|id| (id, Links::new(id, others(id)))));
+        let (mut open, mut found) = (Vec::new(), BTreeMap::new());
+        for ms in (0..10_000).step_by(10) {
+            for (from, to) in (1..=5).flat_map(|id| others(id).map(move |to| (id, to))) {
+                if ms % 100 == 0 {
+                    all.get_mut(&from).unwrap().begin(to, at(ms));
+                    open.push((ms + trip_ms([from.min(to), from.max(to)], ms), from, to, ms));
+                }
+            }
+            // Those that end together may do so in any order.
+            for (_, from, to, began) in Vec::from_iter(open.extract_if(.., |it| it.0 <= ms)).into_iter().rev() {
+                let reply = all[&to].pulse(is_willing(to), at(ms));
+                let links = all.get_mut(&from).unwrap();
+                links.end(to, at(began), at(ms));
+                links.hear(to, Some(reply));
+            }
+            for id in all.get_mut(&5).unwrap().poorly_linked(is_willing(5), at(ms)) {
+                found.entry(id).or_insert(ms);
+            }
         }
-        links
+        found.into_iter().collect()
     }
 
-    fn lossy_from(first: NodeId) -> impl Fn(NodeId, u64) -> u64 {
-        move |peer, n| if peer >= first && n % 5 == 0 { 320 } else { 60 }
+    /// From 5 s on, these links lose every third exchange.
+    fn losing(is_lossy: impl Fn([NodeId; 2]) -> bool) -> impl Fn([NodeId; 2], u64) -> u64 {
+        move |ends, ms| if is_lossy(ends) && ms >= 5000 && ms % 300 == 0 { 260 } else { 30 }
     }
 
-    #[test]
-    fn only_loss_on_a_link_that_the_majority_needs_moves_the_lead() {
-        assert!(links(SOUND, lossy_from(3)).better_leader().is_some());
-        assert_eq!(links(SOUND, lossy_from(4)).better_leader(), None);
-        assert_eq!(links(SOUND, |_, n| if n < 20 { 0 } else { 500 }).better_leader(), None);
-    }
-
-    #[test]
-    fn a_querier_that_keeps_pausing_is_not_handed_the_lead_until_that_has_stopped() {
-        let (follower, ms) = (links(SOUND, |_, _| 0), Duration::from_millis);
-        let is_heir_after = |(sleeps, took_ms)| {
-            (0..sleeps).for_each(|_| follower.note_sleep(ms(50), ms(took_ms)));
-            links(follower.pulse(true), lossy_from(2)).better_leader().is_some()
-        };
-        let spells = [(1, 300), (3, 300), (200, 55), (200, 55)];
-        assert_eq!(spells.map(is_heir_after), [true, false, false, true]);
+    fn leaves_the_first_site([low, high]: [NodeId; 2]) -> bool {
+        low <= 2 && high > 2
     }
 
     #[test]
-    fn the_lead_goes_to_no_querier_that_is_lossy_too_or_stopping() {
-        for reply in [
-            Pulse { losses: Some(3), ..SOUND },
-            Pulse { is_settled: false, ..SOUND },
-            Pulse { is_willing: false, ..SOUND },
-        ] {
-            assert_eq!(links(reply, lossy_from(3)).better_leader(), None, "{reply:?}");
-        }
+    fn a_site_that_loses_packets_is_known_to_the_others_within_a_second() {
+        let found = poorly_linked(|_| true, losing(leaves_the_first_site));
+        assert!(matches!(found[..], [(1, ..6000), (2, ..6000)]), "{found:?}");
+    }
+
+    #[test]
+    fn only_loss_on_a_link_that_the_majority_needs_makes_a_querier_poorly_linked() {
+        assert_eq!(poorly_linked(|_| true, losing(|[low, high]| low == 1 && high >= 3)).len(), 1);
+        assert_eq!(poorly_linked(|_| true, losing(|[low, high]| low == 1 && high >= 4)), []);
+        assert_eq!(poorly_linked(|_| true, |[low, _], ms| if low == 1 && ms > 5000 { 500 } else { 0 }), []);
+    }
+
+    #[test]
+    fn queriers_that_keep_pausing_or_are_briefly_cut_off_make_none_poorly_linked() {
+        let pausing = |[_, high]: [NodeId; 2], ms| 300u64.saturating_sub(ms % 800) * u64::from(high < 5);
+        assert_eq!(poorly_linked(|_| true, pausing), []);
+        let cut = |ends, ms| if leaves_the_first_site(ends) && (5000..5400).contains(&ms) { 720 } else { 30 };
+        assert_eq!(poorly_linked(|_| true, cut), []);
+    }
+
+    #[test]
+    fn no_querier_is_poorly_linked_if_the_others_are_lossy_too_or_stopping() {
+        assert_eq!(poorly_linked(|_| true, losing(|_| true)), []);
+        assert_eq!(poorly_linked(|id| id <= 2, losing(leaves_the_first_site)), []);
     }
 }

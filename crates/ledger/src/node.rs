@@ -2,7 +2,7 @@
 
 mod metering;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -18,7 +18,6 @@ use tokio::sync::{Semaphore, watch};
 use crate::clocks::Clocks;
 use crate::consensus::{LeaderId, LogId, Types, Vote};
 use crate::kinship::{Kinship, different_histories};
-use crate::links::Links;
 use crate::peer_status::PeerStatus;
 use crate::peers::{Peers, Reply, Request};
 use crate::retention::retention_ms;
@@ -54,11 +53,10 @@ pub struct Node {
     pub listener: watch::Sender<Option<Listener>>,
     /// Each open call to another querier holds a clone.
     pub open_calls: Arc<()>,
-    /// When each querier last replied to a pulse.
-    pub pulsed_at: watch::Sender<BTreeMap<NodeId, Instant>>,
     /// Each call that this querier is serving holds a receiver.
     pub serving: watch::Sender<()>,
-    pub links: Links,
+    /// See [`crate::links::Links::poorly_linked`].
+    pub poorly_linked: watch::Sender<BTreeSet<NodeId>>,
     pub clocks: Clocks,
     pub kinship: Kinship,
     pub holds: Holds,
@@ -128,7 +126,7 @@ impl Lifecycle {
 impl Node {
     pub fn new(config: Config) -> Node {
         Node {
-            links: Links::new(config.majority()),
+            poorly_linked: Default::default(),
             serving: Default::default(),
             peers: Peers::new(config.clone()),
             #[cfg(feature = "test-hooks")]
@@ -141,7 +139,6 @@ impl Node {
             handler: watch::Sender::new(None),
             listener: watch::Sender::new(None),
             open_calls: Arc::default(),
-            pulsed_at: watch::Sender::default(),
             clocks: Clocks::default(),
             kinship: Kinship::default(),
             holds: Holds::default(),
@@ -231,7 +228,11 @@ impl Node {
     }
 
     pub fn has_pulsed_within(&self, peer: NodeId, span: Duration) -> bool {
-        self.pulsed_at.borrow().get(&peer).is_some_and(|at| at.elapsed() < span)
+        self.peers.links().has_replied_since(peer, Instant::now() - span)
+    }
+
+    pub fn is_poorly_linked(&self, querier: NodeId) -> bool {
+        self.poorly_linked.borrow().contains(&querier)
     }
 
     pub fn set_answers_to_copy(&self, answers: u64) {

@@ -1,85 +1,75 @@
-//! A leader that is about to stop, or whose links to a majority lose packets, passes the lead on.
+//! Keeps [`crate::links`] up to date, and passes the lead on before the leader stops.
 //!
-//! Each querier times a small exchange with each of the others, a *pulse*, for [`crate::links`].
+//! Each querier has a small exchange with each of the others, a *pulse*, ten times a second.
 
 use std::convert::Infallible;
-use std::pin::pin;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{MissedTickBehavior, interval_at, sleep, timeout};
 
 use crate::NodeId;
 use crate::consensus::LEASE;
 use crate::node::{Node, Raft};
 use crate::peers::{Lane, Reply, Request};
 
-const TICK: Duration = Duration::from_millis(20);
 const PULSE_EVERY: Duration = Duration::from_millis(100);
+/// Pulses take turns on this many connections, so that one which is lost holds up no other.
+const TURNS: u32 = 4;
 /// A longer silence is an outage, which the lease deals with.
 const PULSE_TIMEOUT: Duration = Duration::from_secs(2);
-const AFTER_A_FAILURE: Duration = Duration::from_millis(500);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
-/// A new leader keeps the lead for at least this long, however lossy its links.
-const LEAST_TERM: Duration = Duration::from_secs(2);
 
 /// To be run only once this querier may stand for election.
 pub async fn run(node: &Node, raft: &Raft) -> Infallible {
-    let pulses = join_all(node.config.others().map(|peer| pulse(node, peer)));
-    let give_way = async {
-        let mut led_for = Duration::ZERO;
+    let turns = node.config.others().flat_map(|peer| (0..TURNS).map(move |turn| (peer, turn)));
+    let pulses = join_all(turns.map(|(peer, turn)| pulse(node, peer, turn)));
+    let judge = async {
         loop {
-            let began = Instant::now();
-            sleep(LOOK_EVERY).await;
-            node.links.note_sleep(LOOK_EVERY, began.elapsed());
-            led_for = if leads(node) { led_for + LOOK_EVERY } else { Duration::ZERO };
-            if let Some(heir) = node.links.better_leader().filter(|_| led_for >= LEAST_TERM) {
-                tracing::warn!(
-                    to = heir,
-                    "the links to most queriers lose packets, so another will lead"
-                );
-                hand_over(node, raft, heir).await;
+            let is_sound = node.lifecycle.borrow().is_sound();
+            let poor = node.peers.links().poorly_linked(is_sound, Instant::now());
+            // Its neighbour led, so it may have the longest log, and would win.
+            raft.runtime_config().elect(!poor.contains(&node.config.id));
+            if *node.poorly_linked.borrow() != poor {
+                tracing::warn!(queriers = ?poor, "these now lose packets to most of the others");
+                node.poorly_linked.send_replace(poor);
             }
+            sleep(LOOK_EVERY).await;
         }
     };
-    tokio::join!(give_way, pulses).0
+    tokio::join!(judge, pulses).0
 }
 
 /// Returns once another querier leads, or none can. This one is no longer offered the lead.
 pub async fn retire(node: &Node) {
-    node.links.retire();
-    if let (Some(heir), Ok(raft)) = (node.links.heir().filter(|_| leads(node)), node.raft()) {
+    node.peers.links().retire();
+    let heir = node.peers.links().heir();
+    if let (Some(heir), Ok(raft)) = (heir.filter(|_| node.leads()), node.raft()) {
         tracing::info!(to = heir, "passing the lead on before stopping");
-        hand_over(node, &raft, heir).await;
+        _ = raft.trigger().transfer_leader(heir).await;
+        let mut leaders = node.leader.subscribe();
+        let another = leaders.wait_for(|it| it.is_some_and(|id| id != node.config.id));
+        _ = timeout(2 * LEASE, another).await;
     }
 }
 
-fn leads(node: &Node) -> bool {
-    *node.leader.borrow() == Some(node.config.id)
-}
-
-async fn hand_over(node: &Node, raft: &Raft, heir: NodeId) {
-    _ = raft.trigger().transfer_leader(heir).await;
-    let mut leaders = node.leader.subscribe();
-    _ = timeout(2 * LEASE, leaders.wait_for(|it| it.is_some_and(|id| id != node.config.id))).await;
-}
-
-async fn pulse(node: &Node, peer: NodeId) -> Infallible {
+async fn pulse(node: &Node, peer: NodeId, turn: u32) -> Infallible {
+    let first = tokio::time::Instant::now() + PULSE_EVERY * turn;
+    let mut ticks = interval_at(first, PULSE_EVERY * TURNS);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
     loop {
-        let mut call = pin!(node.peers.call_on(Lane::Pulses, peer, &Request::Pulse, PULSE_TIMEOUT));
-        // Counting ticks leaves out the time for which this process did not run.
-        let mut took = Duration::ZERO;
-        let reply = loop {
-            match timeout(TICK, &mut call).await {
-                Ok(Ok(Reply::Pulse(pulse))) => break Some(pulse),
-                Ok(_) => break None,
-                Err(_) => took += TICK,
-            }
-        };
-        node.links.note(peer, took, reply);
-        if reply.is_some() {
-            node.pulsed_at.send_modify(|all| _ = all.insert(peer, Instant::now().into()));
+        ticks.tick().await;
+        if turn > 0 && !node.peers.links().replies(peer) {
+            continue;
         }
-        sleep(if reply.is_some() { PULSE_EVERY } else { AFTER_A_FAILURE }).await;
+        let began = Instant::now();
+        let reply = node.peers.call_on(Lane::Pulses(turn), peer, &Request::Pulse, PULSE_TIMEOUT).await;
+        let mut links = node.peers.links();
+        match reply {
+            Ok(Reply::Pulse(pulse)) => links.hear(peer, Some(pulse)),
+            // Only this connection is stuck.
+            Err(_) if links.has_replied_since(peer, began + PULSE_TIMEOUT / 2) => {}
+            _ => links.hear(peer, None),
+        }
     }
 }

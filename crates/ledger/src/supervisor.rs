@@ -410,6 +410,7 @@ async fn withdraw(node: &Node, reason: String) -> Option<PeerStatus> {
         Lifecycle { obstacle: Some(Unavailable::new(reason)), ..Lifecycle::default() };
     let Lifecycle { raft, store, .. } = node.lifecycle.send_replace(out_of_service);
     node.leader.send_replace(None);
+    node.poorly_linked.send_replace(Default::default());
     if let Some(raft) = raft {
         _ = raft.shutdown().await;
     }

@@ -16,7 +16,7 @@ mod transfer;
 use std::collections::HashMap;
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 
@@ -30,6 +30,7 @@ pub use server::{listen, serve};
 pub use tls::PeerTls;
 pub use transfer::{PIECE_TIMEOUT, fetch_copy};
 
+use crate::links::Links;
 use crate::{Config, NodeId};
 
 /// Idle connections are pooled by use, so that a burst of calls takes none from Raft.
@@ -39,7 +40,7 @@ pub enum Lane {
     Calls,
     /// Small and frequent messages, whose delay matters.
     Signals,
-    Pulses,
+    Pulses(u32),
 }
 
 impl Lane {
@@ -47,7 +48,7 @@ impl Lane {
         match self {
             Lane::Ledger | Lane::Signals => 16,
             Lane::Calls => 64,
-            Lane::Pulses => 1,
+            Lane::Pulses(_) => 1,
         }
     }
 }
@@ -61,6 +62,7 @@ pub struct Peers {
     known: Mutex<identity::Known>,
     roster_on_disk: Arc<tokio::sync::Mutex<Vec<u8>>>,
     idle: Mutex<Idle>,
+    links: Mutex<Links>,
 }
 
 impl Peers {
@@ -69,7 +71,8 @@ impl Peers {
         let memory = ages::Memory::of(rand::random(), Duration::ZERO);
         #[cfg(feature = "test-hooks")]
         let memory = config.memory.unwrap_or(memory);
-        Peers { config, ages: ages::Ages::new(memory).into(), known, roster_on_disk, idle }
+        let links = Links::new(config.id, config.others()).into();
+        Peers { config, ages: ages::Ages::new(memory).into(), known, roster_on_disk, idle, links }
     }
 
     /// Sends a request. If a pooled connection fails, the request is sent again on a new one, so
@@ -125,8 +128,15 @@ impl Peers {
     }
 
     /// After one connection has failed the others are most likely dead too, and each would cost a timeout.
+    /// But a link that stays up and loses packets stalls one at a time, and new ones are slow to open.
     pub fn close_idle(&self, to: NodeId, lane: Lane) {
-        self.idle().remove(&(to, lane));
+        if !self.links().is_losing(to, Instant::now()) {
+            self.idle().remove(&(to, lane));
+        }
+    }
+
+    pub fn links(&self) -> MutexGuard<'_, Links> {
+        self.links.lock().expect("no panic under this lock")
     }
 
     async fn exchange(
@@ -135,8 +145,15 @@ impl Peers {
         mut connection: Connection,
         request: &Request,
     ) -> io::Result<Reply> {
+        let (began, is_small) = (Instant::now(), matches!(lane, Lane::Signals | Lane::Pulses(_)));
+        if is_small {
+            self.links().begin(to, began);
+        }
         connection.send(request).await?;
         let reply = connection.receive().await?;
+        if is_small {
+            self.links().end(to, began, Instant::now());
+        }
         self.keep_idle(to, lane, connection);
         Ok(reply)
     }

@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use openraft::raft::{VoteRequest, VoteResponse};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -96,7 +96,10 @@ async fn respond(
             Reply::Append(result.map_err(Into::into))
         }
         Request::Vote { request, trial } => Reply::Vote(vote(node, request, trial).await?),
-        Request::Pulse => Reply::Pulse(node.links.pulse(node.lifecycle.borrow().is_sound())),
+        Request::Pulse => {
+            let is_sound = node.lifecycle.borrow().is_sound();
+            Reply::Pulse(node.peers.links().pulse(is_sound, Instant::now()))
+        }
         Request::Transfer(request) => {
             let (raft, log_watermark) = node.raft_and_watermark()?;
             if log_watermark.is_some() {

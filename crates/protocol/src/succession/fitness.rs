@@ -25,6 +25,9 @@ pub struct Fitness {
     pub peers: usize,
     /// On the worst link that it needs for a majority.
     pub peer_loss_percent: u8,
+    /// Whether the ledger finds that link so lossy that an answer would take seconds to cross it.
+    #[serde(default)]
+    pub is_poorly_linked: bool,
 }
 
 /// By how much one querier outdoes another.
@@ -35,6 +38,8 @@ pub enum Lead {
     Slight,
     /// The other's answers are in danger.
     Wide,
+    /// So too, and all queriers agree on the cause, so it is no passing difference of views.
+    Certain,
 }
 
 impl Fitness {
@@ -49,7 +54,7 @@ impl Fitness {
 
     /// Every route starts at a top relay, and is the same for all queriers from there on. So one that
     /// reaches more of those may hear a store that pings cannot show the other to have lost.
-    fn measures(self, other: Self) -> [(bool, Lead); 10] {
+    fn measures(self, other: Self) -> [(bool, Lead); 11] {
         let loses_less =
             |own: u8, others: u8| 2 * u16::from(own) + LOSS_MARGIN_PERCENT < others.into();
         let (own, others) = (self.fleet, other.fleet);
@@ -62,6 +67,7 @@ impl Fitness {
                 Lead::Wide,
             ),
             (own.top_relays >= (2 * others.top_relays).max(1), Lead::Wide),
+            (other.is_poorly_linked && !self.is_poorly_linked, Lead::Certain),
             (has_clearer_link && others.loss_percent > 50, Lead::Wide),
             (others.answers_poorly && !own.answers_poorly && !own.is_deaf, Lead::Slight),
             (self.peers > other.peers, Lead::Slight),

@@ -108,8 +108,8 @@ struct Peer<Id> {
     trip: Option<Duration>,
     /// The share of its beats that are lost or overtaken.
     loss: f32,
-    /// Since when it has led this querier at all, and widely.
-    leads_since: [Option<Time>; 2],
+    /// Since when it has led this querier by each [`Lead`], or more.
+    leads_since: [Option<Time>; 3],
 }
 
 impl<Id: Copy + Ord> Succession<Id> {
@@ -145,6 +145,10 @@ impl<Id: Copy + Ord> Succession<Id> {
 
     pub fn set_fitness(&mut self, readiness: Readiness, fleet: Reach) {
         self.fitness = Fitness { readiness, fleet, ..self.fitness };
+    }
+
+    pub fn set_poorly_linked(&mut self, is_poorly_linked: bool) {
+        self.fitness.is_poorly_linked = is_poorly_linked;
     }
 
     /// Begins the first reign, unless a majority may know of one. Only the ledger's leader is to call
@@ -256,7 +260,7 @@ impl<Id: Copy + Ord> Succession<Id> {
             }
             let lead =
                 if peer.is_in_touch(now) { peer.latest.fitness.lead_over(own) } else { Lead::None };
-            for (since, least) in peer.leads_since.iter_mut().zip([Lead::Slight, Lead::Wide]) {
+            for (since, least) in peer.leads_since.iter_mut().zip([Lead::Slight, Lead::Wide, Lead::Certain]) {
                 *since = since.or(Some(now)).filter(|_| lead >= least);
             }
         }
@@ -266,7 +270,7 @@ impl<Id: Copy + Ord> Succession<Id> {
             self.rest = REST;
         }
         let is_due_by = |peer: &Peer<Id>, at: Time| {
-            let terms = [(SLIGHT_LEAD_FOR, self.rest.max(5 * REST)), (WIDE_LEAD_FOR, self.rest)];
+            let terms = [(SLIGHT_LEAD_FOR, self.rest.max(5 * REST)), (WIDE_LEAD_FOR, self.rest), (Duration::ZERO, self.rest)];
             peer.leads_since.iter().zip(terms).any(|(since, (lasting, rest))| {
                 since.is_some_and(|it| it + lasting <= at)
                     && self.handed_at.is_none_or(|it| it + rest <= at)
@@ -297,7 +301,7 @@ impl<Id: Copy + Ord> Succession<Id> {
             let trip = peer.trip.unwrap_or_default();
             let is_next_door = 2 * trip + SAME_DISTANCE < wanted;
             let is_far = trip > 2 * wanted + SAME_DISTANCE;
-            let is_unfit = self.fitness.lead_over(peer.latest.fitness) == Lead::Wide;
+            let is_unfit = self.fitness.lead_over(peer.latest.fitness) >= Lead::Wide;
             (is_unfit, is_next_door, is_far, Some(id) != self.successor, trip.abs_diff(wanted))
         };
         self.candidates().min_by_key(rank).map(|it| it.0)
@@ -323,7 +327,7 @@ impl<Id: Copy + Ord> Succession<Id> {
         (self.reign, self.successor, self.handed_at) = (Some(reign), None, None);
         (self.sweeper_seen_at, self.beat_at) = (now, now);
         (self.rest, self.outdone_at, self.blames_fleet) = (REST, now, false);
-        self.peers.values_mut().flatten().for_each(|it| it.leads_since = [None; 2]);
+        self.peers.values_mut().flatten().for_each(|it| it.leads_since = [None; 3]);
     }
 
     fn in_touch(&self) -> impl Iterator<Item = (Id, &Peer<Id>)> {

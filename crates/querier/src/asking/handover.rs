@@ -72,6 +72,7 @@ impl Handover {
 
     async fn beat(self: Arc<Self>) {
         loop {
+            self.succession().set_poorly_linked(self.ledger.is_poorly_linked());
             for (to, beat) in self.step(Succession::tick) {
                 let ledger = self.ledger.clone();
                 tokio::spawn(async move {

@@ -59,9 +59,10 @@ impl fmt::Display for Round {
         if let Some(it) = self.judged().max_by(|a, b| a.wait_s.total_cmp(&b.wait_s)) {
             write!(f, ", the slowest took {:.2} s from {:+.1} s", it.wait_s, since_s(it))?;
         }
-        for miss in misses.iter().step_by(misses.len().div_ceil(3).max(1)) {
+        for miss in misses.iter().step_by(misses.len().div_ceil(8).max(1)) {
             let reason = miss.reason.as_deref().unwrap_or_default();
-            write!(f, "\n  at {:+.1} s, {}: {reason:.160}", since_s(miss), miss.status)?;
+            let (at_s, wait_s) = (since_s(miss), miss.wait_s);
+            write!(f, "\n  at {at_s:+.1} s, {} after {wait_s:.1} s: {reason:.160}", miss.status)?;
         }
         self.wrong().try_for_each(|wrong| write!(f, "\n  WRONG: {wrong}"))
     }
