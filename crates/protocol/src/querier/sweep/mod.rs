@@ -27,6 +27,7 @@ mod survey;
 mod testimony;
 mod texts;
 mod timeline;
+mod witness_orders;
 
 use std::{
     collections::{BTreeSet, HashSet},
