@@ -142,9 +142,11 @@ impl CompromisedRelay {
     /// A reply to `order` with these witnesses, signed by this relay.
     pub fn report(&self, sweep: &SignedSweep, order: &Order, witnesses: Vec<Witness>) -> Reply {
         let query = match &order.task.work {
-            Work::Witnesses(all) => all.first().map_or(0, |(_, it)| it.queries.trailing_zeros()),
+            Work::Witnesses(all) => {
+                all.first().and_then(|it| it.1.queries.iter().next()).unwrap_or(0)
+            }
             Work::Receipts { .. } | Work::Texts(_) => 0,
-        } as u8;
+        };
         let report = self.sign(sweep, query, self.view.relay, witnesses);
         let content = Content::Witnesses { query: query.into(), report };
         Reply {

@@ -620,7 +620,7 @@ impl Agent {
             return;
         }
         let (sweep, queries) = (*id, opened.signed.sweep.queries);
-        for query in (0..queries).filter(|query| (request.queries >> query) & 1 == 1) {
+        for query in request.queries.iter().filter(|&it| it < queries) {
             let known = self.open[at].signed.iter().find(|it| it.0 == query).map(|it| it.1);
             let Some(witness) = known.or_else(|| self.sign(at, query)) else { continue };
             self.open[at].signed.extend(known.is_none().then_some((query, witness)));

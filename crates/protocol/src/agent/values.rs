@@ -39,7 +39,7 @@ impl Agent {
         let (sweep, key) = (&open.opened.signed, self.keys(open)?.receipt.of_run(self.run.id));
         let token = key.text_token(&sweep.digest, self.credentials.agent, request.queries);
         constant_time_eq(&token.0, &request.token.0).then_some(())?;
-        for own in open.values.iter().filter(|it| (request.queries >> it.query) & 1 == 1) {
+        for own in open.values.iter().filter(|it| request.queries.contains(it.query)) {
             let digest = sweep.query(own.query)?.digest();
             let text = match open.verdicts.get(own.query.into()) {
                 Verdict::Match => key.seal_text(&digest, &own.bytes),

@@ -289,10 +289,8 @@ impl Quota {
     fn grant(&mut self, work: &Work) {
         let (receipts, witnesses) = match work {
             Work::Receipts { expected, absent, .. } => ((*expected | *absent).len(), 0),
-            Work::Texts(all) => (all.iter().map(|it| it.1.each_query().count()).sum(), 0),
-            Work::Witnesses(all) => {
-                (0, all.iter().map(|(_, it)| it.queries.count_ones() as usize).sum())
-            }
+            Work::Texts(all) => (all.iter().map(|it| it.1.queries.len()).sum(), 0),
+            Work::Witnesses(all) => (0, all.iter().map(|it| it.1.queries.len()).sum()),
         };
         self.reports += 2 * witnesses + 1;
         self.replies += 2 * (receipts + witnesses) + 1;

@@ -72,5 +72,5 @@ impl Texts {
 
 /// The seat with each query of its request.
 fn keys((&seat, request): (&u8, &WitnessRequest)) -> impl Iterator<Item = (u8, u8)> + use<> {
-    request.each_query().map(move |query| (seat, query))
+    request.queries.iter().map(move |query| (seat, query))
 }

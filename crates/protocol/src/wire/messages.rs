@@ -119,7 +119,7 @@ pub enum Method {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WitnessRequest {
-    /// A bit for each query of the sweep in which the agent is to testify, or to send its text.
+    /// The queries in which the agent is to testify, or to send its text.
     pub queries: QueryMask,
     pub token: Token,
 }
@@ -363,13 +363,6 @@ impl FromAgent {
             Self::Collected { sweep, echo, .. } => Some((sweep, echo)),
             _ => None,
         }
-    }
-}
-
-impl WitnessRequest {
-    pub fn each_query(self) -> impl Iterator<Item = u8> {
-        let end = QueryMask::BITS - self.queries.leading_zeros();
-        (0..end as u8).filter(move |query| (self.queries >> query) & 1 == 1)
     }
 }
 

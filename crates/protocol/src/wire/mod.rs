@@ -4,6 +4,7 @@ mod aggregate;
 mod content;
 mod definitions;
 mod direct;
+mod fill;
 mod frame;
 mod messages;
 mod moved;
@@ -17,6 +18,7 @@ pub use aggregate::{Aggregate, Packed};
 pub use content::{Call, Echo, Edition, Hint, Missing, Stock, Want};
 pub use definitions::Definitions;
 pub use direct::{DIRECT, Knock, QueriersHash, knock_every};
+pub use fill::{Fill, Form};
 pub use frame::{
     AGENT_VERSION, Frame, Kind, LinkKey, Mac, VERSION, addressee, fits, is_on_uplink, split_to_fit,
 };

@@ -10,7 +10,7 @@ use tallyproof_registry::Bytes;
 use tallyproof_sketch::{AskOptions, Fingerprints, ListVersion, Verdicts};
 
 use super::{
-    More, Prompt,
+    Form, More, Prompt,
     content::Hint,
     definitions::{Definitions, Tag, has_tag},
 };
@@ -21,8 +21,11 @@ const PADDING_BYTES: usize = 32;
 /// Holds the longest question, and leaves a datagram room for an order.
 pub const MAX_PACKED_BYTES: usize = 928;
 
-/// Bounds what one sweep can make an agent inflate and compile.
-const MAX_TEXT_BYTES: usize = 8 << 10;
+/// The most that the hint, the lengths, DEFLATE and the padding add to the questions.
+pub const FIXED_BYTES: usize = 128;
+
+/// So many hex digits in a row are taken for a hash.
+pub const HEX_RUN: usize = 32;
 
 /// These follow each question, and come before a list's name. UTF-8 has neither,
 /// and they compress better than lengths would.
@@ -98,11 +101,17 @@ impl QuestionText {
 }
 
 /// Whether one sweep can carry all of these, whatever its hint.
-pub fn fit(prompts: &[&Prompt]) -> bool {
+pub fn fit_plainly(prompts: &[&Prompt]) -> bool {
     prompts.len() <= Verdicts::MAX_QUERIES
         && grouped(prompts) <= Fingerprints::MAX
-        && text(prompts).len() <= MAX_TEXT_BYTES
+        && text(prompts).len() <= Form::Plain.max_text_bytes()
         && pack(prompts, Hint::LONGEST, |_| Tag::default()).len() <= MAX_PACKED_BYTES
+}
+
+/// No fewer than a prompt takes uncompressed, with its separators, tags and positions.
+pub fn most_bytes(prompt: &Prompt) -> usize {
+    let size = postcard::experimental::serialized_size(prompt).expect("prompts always encode");
+    size + 2 * size_of::<Tag>() + 4
 }
 
 pub fn grouped(prompts: &[&Prompt]) -> usize {
@@ -136,8 +145,10 @@ fn pack(prompts: &[&Prompt], hint: Hint, tag: impl Fn(&str) -> Tag) -> Vec<u8> {
 pub fn decode(bytes: &[u8]) -> Option<(Vec<QuestionText>, Hint)> {
     let (Packed { hint, deflated, tags, errands, terms }, more) = More::after(bytes)?;
     let group_by: Vec<GroupBy<'_>> = more.get(GROUP_BY).unwrap_or_default();
-    let (text, mut tags) =
-        (decompress_to_vec_with_limit(&deflated, MAX_TEXT_BYTES).ok()?, tags.into_iter());
+    let (text, mut tags) = (
+        decompress_to_vec_with_limit(&deflated, Form::Plain.max_text_bytes()).ok()?,
+        tags.into_iter(),
+    );
     let question = |(at, bytes): (usize, &[u8])| {
         let mut names = bytes.split(|&it| it == LIST);
         let expression = String::from_utf8(names.next()?.into()).ok()?;

@@ -70,7 +70,7 @@ pub struct SignedSweep {
 impl Sweep {
     /// Whether one sweep can carry all of these.
     pub fn can_carry(prompts: &[&Prompt]) -> bool {
-        questions::fit(prompts)
+        questions::fit_plainly(prompts)
     }
 
     pub fn new(
@@ -245,7 +245,8 @@ mod tests {
         let sweep =
             Sweep { term: u32::MAX, grouped: 1, ..sweep }.sign(&SecretKey::from_seed([3; 32]));
         let seats = (0..=255).step_by(2).collect();
-        let requests = [(0, WitnessRequest { queries: !0, token: Bytes([0; 8]) }); 256];
+        let requests =
+            [(0, WitnessRequest { queries: u64::MAX.into(), token: Bytes([0; 8]) }); 256];
         let witnesses = split_requests(&requests, &sweep).map(|it| Work::Witnesses(it.into()));
         let receipts = Work::Receipts { expected: seats, absent: seats, method: Method::OverLan };
         for work in witnesses.chain([receipts]) {

@@ -30,7 +30,7 @@ fn asking_an_agent_ahead_of_its_honest_relays_neither_hides_it_nor_makes_it_test
     let answer = world.ask_while("n == 0", |world| {
         let Some(sweep) = world.sweeps.first().filter(|_| !has_asked).cloned() else { return };
         has_asked = true;
-        let witness = Request::Witness(WitnessRequest { queries: 1, token: Bytes([0; 8]) });
+        let witness = Request::Witness(WitnessRequest { queries: 1.into(), token: Bytes([0; 8]) });
         for request in [Request::Receipt, witness] {
             world.ask_agent(relay, 0, &sweep, request);
         }

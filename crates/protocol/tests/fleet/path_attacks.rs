@@ -305,7 +305,7 @@ fn a_parent_cannot_make_a_relay_send_a_datagram_that_is_too_long() {
     let answer = ask_with(&mut world, |world, sweep| {
         let (route, link) = ([hostile, middle, last], (port(hostile), port(middle)));
         invent(world, &route, sweep, &whole_part(), 1);
-        let request = WitnessRequest { queries: 1, token: Bytes([0; 8]) };
+        let request = WitnessRequest { queries: 1.into(), token: Bytes([0; 8]) };
         let task = task(Work::Witnesses(vec![(0, request); 110]));
         let order =
             Order { more: Default::default(), route: route.into(), task, mac: [9; 8], pass: None };

@@ -72,7 +72,9 @@ impl<'de> Visitor<'de> for Fields {
     }
 }
 
-fn next<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(fields: &mut A) -> Result<T, A::Error> {
+pub(super) fn next<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(
+    fields: &mut A,
+) -> Result<T, A::Error> {
     fields.next_element()?.ok_or_else(|| de::Error::custom("a receipt is cut short"))
 }
 

@@ -64,7 +64,7 @@ impl ReceiptKey {
 
     /// Shows an agent that a querier wants the text of its value in these queries.
     pub fn text_token(&self, sweep: &Digest, agent: AgentId, queries: QueryMask) -> Token {
-        Bytes(self.hash(sweep, agent, Purpose::TextToken, queries.into()).to_be_bytes())
+        self.token_for(Purpose::TextToken, sweep, agent, queries)
     }
 
     /// It has no tag, since the querier checks a text against its fingerprint.
@@ -156,6 +156,6 @@ mod tests {
             assert_eq!(key().open_text(&OTHER, &sealed), None);
             assert_eq!(key().open_text(&ONE, &sealed), Some(value));
         }
-        assert_ne!(key().text_token(&ONE, AGENT, 1), key().token(&ONE, AGENT, 1));
+        assert_ne!(key().text_token(&ONE, AGENT, 1.into()), key().token(&ONE, AGENT, 1.into()));
     }
 }

@@ -6,13 +6,17 @@
 
 mod encoding;
 mod fingerprints;
+mod query_mask;
 
 use std::hash::Hasher;
 
 use siphasher::sip::SipHasher24;
 use tallyproof_registry::{AgentId, Bytes, Secret};
 
-pub use self::fingerprints::{Fingerprint, Fingerprints};
+pub use self::{
+    fingerprints::{Fingerprint, Fingerprints},
+    query_mask::QueryMask,
+};
 use crate::{Digest, Verdict};
 
 /// One host's verdicts on the queries of a sweep, two bits each, the first query lowest.
@@ -33,11 +37,8 @@ impl From<u128> for Ciphertext {
     }
 }
 
-/// A bit for each query of a sweep, the first query lowest.
-pub type QueryMask = u64;
-
 impl Verdicts {
-    pub const MAX_QUERIES: usize = QueryMask::BITS as usize;
+    pub const MAX_QUERIES: usize = 64;
 
     pub fn get(self, query: usize) -> Verdict {
         match (self.0 >> (2 * query)) & 3 {
@@ -145,9 +146,24 @@ impl ReceiptKey {
         Verdicts(self.apply_keystream(sweep, agent, queries, text.verdicts))
     }
 
-    /// `queries` has a bit for each query of the sweep in which the agent is to testify.
+    /// `queries` are those in which the agent is to testify.
     pub fn token(&self, sweep: &Digest, agent: AgentId, queries: QueryMask) -> Token {
-        Bytes(self.hash(sweep, agent, Purpose::Token, queries.into()).to_be_bytes())
+        self.token_for(Purpose::Token, sweep, agent, queries)
+    }
+
+    fn token_for(
+        &self,
+        purpose: Purpose,
+        sweep: &Digest,
+        agent: AgentId,
+        QueryMask([low, high]): QueryMask,
+    ) -> Token {
+        let mut hasher = SipHasher24::new_with_key(&self.0);
+        hasher.write(&self.input(sweep, agent, purpose, low));
+        if high != 0 {
+            hasher.write(&high.to_be_bytes());
+        }
+        Bytes(hasher.finish().to_be_bytes())
     }
 
     fn apply_keystream(&self, sweep: &Digest, agent: AgentId, queries: usize, text: u128) -> u128 {
@@ -210,6 +226,12 @@ mod tests {
             AGENT,
             (ciphertext.verdicts ^ 1 << bit).into()
         ) != tag));
+    }
+
+    #[test]
+    fn a_token_is_for_just_its_own_queries() {
+        let token = |query| key().token(&Bytes([2; 32]), AGENT, QueryMask::only(query));
+        assert_eq!(std::collections::HashSet::<_>::from_iter((0..=255).map(token)).len(), 256);
     }
 
     #[test]

@@ -131,12 +131,13 @@ fn add_values(samples: &mut Samples) {
     let mut aggregate = Aggregate::single(3, receipt(2));
     assert!(aggregate.insert(70, grouped));
     samples.postcard("an aggregate in which one host has fingerprints", &aggregate);
-    samples.bytes("a text request's token", &key.text_token(&DIGEST, AgentId(7), 5).0);
+    samples.bytes("a text request's token", &key.text_token(&DIGEST, AgentId(7), 5.into()).0);
     samples.bytes("the text of a value", &key.seal_text(&DIGEST, &value.to_bytes()));
 }
 
 fn add_authenticators(samples: &mut Samples) {
-    samples.bytes("a witness request's token", &receipt_key().token(&DIGEST, AgentId(7), 5).0);
+    samples
+        .bytes("a witness request's token", &receipt_key().token(&DIGEST, AgentId(7), 5.into()).0);
     let on_lan = LinkKey::of_store(&key(1).question_secret(), StoreId(4));
     let direct = LinkKey::direct(&key(1).number_secret(AgentId(7)));
     for (name, key) in [("a LAN's key", on_lan), ("a direct path's key", direct)] {

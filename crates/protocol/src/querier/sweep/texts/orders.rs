@@ -200,7 +200,7 @@ impl OpenSweep {
 
     fn text_requests(&self, part: usize, due: &[(u8, u8)]) -> Vec<(u8, WitnessRequest)> {
         let request = |of_seat: &[(u8, u8)]| {
-            let queries: QueryMask = of_seat.iter().map(|it| 1 << it.1).sum();
+            let queries: QueryMask = of_seat.iter().map(|it| it.1).collect();
             let (agent, key) = self.receipts.key_of(part, of_seat[0].0);
             let token = key.text_token(&self.signed.digest, agent, queries);
             (of_seat[0].0, WitnessRequest { queries, token })
