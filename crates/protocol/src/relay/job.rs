@@ -456,9 +456,7 @@ impl Job {
                     + size_of::<Seats>()
                     + expected.len() * cx.sweep.sweep.receipt_bits() / 8
             }
-            Request::Witness(it) | Request::Text(it) => {
-                (OVERHEAD_BYTES + each) * it.queries.count_ones() as usize
-            }
+            Request::Witness(it) | Request::Text(it) => (OVERHEAD_BYTES + each) * it.queries.len(),
         };
         // A host that is asked for anything else has sent a receipt, so it has the sweep.
         let sweep = if let Goods::Receipts(_) = self.goods { &cx.sweep.bytes[..] } else { &[] };

@@ -48,17 +48,17 @@ impl Witnesses {
         signature: Signature,
         cx: &Context<'_>,
     ) -> Option<()> {
-        let owed = self.ordered.get(&seat)? & !self.answered.get(&seat).unwrap_or(&0);
-        let bit = owed & QueryMask::checked_shl(1, query.into())?;
-        (bit != 0).then_some(())?;
-        *self.answered.entry(seat).or_default() |= bit;
+        let owed =
+            *self.ordered.get(&seat)? - self.answered.get(&seat).copied().unwrap_or_default();
+        owed.contains(query).then_some(())?;
+        self.answered.entry(seat).or_default().insert(query);
         let agent = cx.part.link(seat)?.agent;
         self.news.push((query, seat, Witness { agent, seal, signature }));
         Some(())
     }
 
     pub fn wanted(&self) -> Wanted {
-        let seats = self.requests.keys().copied().filter(|&seat| self.unanswered(seat) != 0);
+        let seats = self.requests.keys().copied().filter(|&seat| !self.unanswered(seat).is_empty());
         Wanted { in_turn: seats.collect(), ..Wanted::default() }
     }
 
@@ -69,7 +69,7 @@ impl Witnesses {
     /// The reports that hold any of these witnesses.
     pub fn reported(&self, requests: &[(u8, WitnessRequest)]) -> Vec<Content> {
         let is_requested = |&(query, seat): &(u8, u8)| {
-            requests.iter().any(|it| it.0 == seat && (it.1.queries >> query) & 1 == 1)
+            requests.iter().any(|it| it.0 == seat && it.1.queries.contains(query))
         };
         let wanted = self.reports.iter().filter(|it| it.0.iter().any(is_requested));
         wanted.map(|it| it.1.clone()).collect()
@@ -100,8 +100,8 @@ impl Witnesses {
     }
 
     fn unanswered(&self, seat: u8) -> QueryMask {
-        let answered = self.answered.get(&seat).copied().unwrap_or(0);
-        self.requests.get(&seat).map_or(0, |it| it.queries & !answered)
+        let answered = self.answered.get(&seat).copied().unwrap_or_default();
+        self.requests.get(&seat).map(|it| it.queries - answered).unwrap_or_default()
     }
 }
 

@@ -33,7 +33,7 @@ pub struct Testimony {
 
 impl Testimony {
     pub fn request(&mut self, now: Time, seat: u8, query: usize) {
-        *self.owed.entry(seat).or_default() |= 1 << query;
+        self.owed.entry(seat).or_default().insert(query as u8);
         (self.requested_at, self.has_new) = (now, true);
     }
 
@@ -47,8 +47,8 @@ impl Testimony {
 
     /// Takes a witness that has come some other way, and so says nothing of the relays.
     pub fn strike_off(&mut self, seat: u8, query: usize) {
-        self.owed.entry(seat).and_modify(|queries| *queries &= !(1 << query));
-        self.owed.retain(|_, queries| *queries != 0);
+        self.owed.entry(seat).and_modify(|queries| queries.remove(query as u8));
+        self.owed.retain(|_, queries| !queries.is_empty());
     }
 
     pub fn seats(&self) -> Seats {

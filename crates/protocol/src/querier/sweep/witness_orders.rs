@@ -1,6 +1,7 @@
 //! When a flow orders the witnesses that it owes, and from which relays.
 
 use rand::{Rng, seq::IteratorRandom};
+use tallyproof_sketch::QueryMask;
 
 use super::{
     OpenSweep, Presence,
@@ -25,7 +26,13 @@ impl OpenSweep {
             && self.receipts.topology.routes(part).iter().any(is_unproven)
     }
 
-    pub(super) fn draw_control(&mut self, now: Time, part: usize, fleet: &FleetState, rng: &mut impl Rng) {
+    pub(super) fn draw_control(
+        &mut self,
+        now: Time,
+        part: usize,
+        fleet: &FleetState,
+        rng: &mut impl Rng,
+    ) {
         let Flow { testimony, outlook, .. } = &self.flows[part];
         let is_due = testimony.news_at + (2 * outlook.trip).min(TUNING.wary_patience) <= now;
         if testimony.control.is_none()
@@ -44,12 +51,17 @@ impl OpenSweep {
         }
     }
 
-    pub(super) fn next_witnesses_order(&self, now: Time, part: usize, fleet: &FleetState) -> Option<Time> {
+    pub(super) fn next_witnesses_order(
+        &self,
+        now: Time,
+        part: usize,
+        fleet: &FleetState,
+    ) -> Option<Time> {
         let (flow, testimony) = (&self.flows[part], &self.flows[part].testimony);
         (!testimony.owed.is_empty() || self.can_check(part, fleet)).then_some(())?;
         let is_needed = || {
-            let owed = testimony.owed.values().fold(0, |all, it| all | it);
-            self.queries.iter().any(|it| !it.is_answered && (owed >> it.index) & 1 == 1)
+            let owed = testimony.owed.values().fold(QueryMask::default(), |all, &it| all | it);
+            self.queries.iter().any(|it| !it.is_answered && owed.contains(it.index as u8))
         };
         (now < self.witnesses_given_up_at(flow, self.terms.last_moment) || is_needed())
             .then_some(())?;
@@ -109,7 +121,7 @@ impl OpenSweep {
             .testified
             .iter()
             .filter(|it| can_check && is_repeat && !testimony.owed.contains_key(it.0));
-        let checked = checked.map(|(&seat, &query)| (seat, 1 << query));
+        let checked = checked.map(|(&seat, &query)| (seat, QueryMask::only(query)));
         let with_checks = Vec::from_iter(owed.chain(checked).map(request));
         let owed = &with_checks[..testimony.owed.len()];
         let turn = self.signed.sweep.serial.number as usize + usize::from(round);
