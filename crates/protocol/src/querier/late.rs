@@ -37,6 +37,12 @@ pub struct Late {
 }
 
 impl Late {
+    /// For an answer that lacks no host.
+    pub(super) fn of_nobody(answer: QueryId, registry: Arc<Registry>) -> Self {
+        let [matched, failed, not_matched, silent] = Default::default();
+        Self { answer, registry, matched, failed, not_matched, silent, is_complete: true }
+    }
+
     /// Whether the silent hosts are still reached as they were, in the newest version that has been
     /// published. Relays follow that before sweeps do, and drop the receipts of a host that it has
     /// taken from them.

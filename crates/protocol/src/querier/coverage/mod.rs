@@ -138,6 +138,10 @@ impl Collected {
         own
     }
 
+    pub(super) fn receipts(&self) -> &Receipts {
+        &self.receipts
+    }
+
     pub fn answer_id(&self) -> tallyproof_sketch::QueryId {
         self.asked.query.answer_id(self.caller)
     }

@@ -1,0 +1,274 @@
+//! A question about a few hosts is put to just those hosts, over the path with no relay.
+//!
+//! Such a *lookup* asks for each receipt and witness together, since no relay is there to learn from that. It
+//! gives an answer only if every host in the scope has signed, so it never has to judge a silence. If that is
+//! slow to happen, the question also joins a sweep of the fleet, and the first answer stands.
+//!
+//! A lookup cannot see relays hide the fleet. So it is tried only just after a sweep has shown that they do
+//! not. It teaches nothing of presence, blame or load.
+
+use std::{
+    collections::{BTreeMap, HashMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use tallyproof_registry::{AgentId, Bytes, StoreId};
+use tallyproof_sketch::{HostCounts, Serial, Tolerance, Witness};
+
+use super::{
+    Collected, Event, Late, Querier, Scope, Ticket, Timeline,
+    blame::Accusations,
+    paths::Paths,
+    queue::Request,
+    sweep::{Absences, OpenQuery, OpenSweep, Opened, Presence, Receipts},
+    topology::Place,
+};
+use crate::{
+    Outbox, Time,
+    tuning::TUNING,
+    wire::{self, Aggregate, DIRECT, Frame, FromAgent, Kind, Prompt, SignedSweep, Stamp, ToAgent},
+};
+
+/// The most hosts of one lookup. It is also the most that are looked up in one store within [`PER`], which
+/// takes a few percent of a DSL line.
+const MAX_HOSTS: usize = 16;
+const PER: Duration = Duration::from_secs(1);
+
+/// For how long after its start a sweep shows that relays are not hiding the fleet.
+const VOUCHES_FOR: Duration = Duration::from_secs(2);
+
+/// A question joins a sweep too once this share of its time has passed.
+const SHARE_ALONE: f64 = 1.0 / 16.0;
+
+#[derive(Default)]
+pub struct Lookups {
+    open: Vec<Lookup>,
+    /// How many have begun.
+    number: u32,
+    /// The store of each host that has lately been looked up, oldest first.
+    lately: VecDeque<(Time, StoreId)>,
+    /// Until when a sweep vouches for the rest of the fleet.
+    vouched_until: Time,
+    /// The questions that a lookup has answered while they were in a sweep too, and whether the first of
+    /// their two events has been passed on.
+    doubled: HashMap<Ticket, bool>,
+}
+
+struct Lookup {
+    ticket: Ticket,
+    signed: SignedSweep,
+    query: OpenQuery,
+    receipts: Receipts,
+    /// Whether each host has sent a witness. Only its first is checked.
+    has_testified: BTreeMap<AgentId, bool>,
+    round_trip: Duration,
+    ask_at: Time,
+    /// `None` once the question has joined a sweep.
+    join_at: Option<Time>,
+}
+
+impl Querier {
+    /// Whether this question would be looked up, and so needs no room in a sweep.
+    pub fn can_look_up(&self, now: Time, prompt: &Prompt, scope: &Scope) -> bool {
+        self.hosts_to_look_up(now, prompt, scope).is_some()
+    }
+
+    fn hosts_to_look_up(&self, now: Time, prompt: &Prompt, scope: &Scope) -> Option<Vec<AgentId>> {
+        let is_plain = prompt.errand.is_none() && !prompt.options.needs_fingerprints();
+        (is_plain && now < self.lookups.vouched_until).then_some(())?;
+        let hosts = Vec::from_iter(scope.agents().take(MAX_HOSTS + 1));
+        let store_of = |agent: AgentId| self.topology.registry.agents[agent.index()].store;
+        let has_room = |store| {
+            let lately = self.lookups.lately.iter().filter(|it| it.1 == store && now - it.0 < PER);
+            lately.count() + hosts.iter().filter(|&&it| store_of(it) == store).count() <= MAX_HOSTS
+        };
+        let should_answer = |&agent: &AgentId| {
+            self.has_heard_with_leave(agent) != Some(false)
+                && !self.fleet.runs.doubted.contains(&agent)
+                && self.paths.contact(agent).is_some()
+                && has_room(store_of(agent))
+        };
+        ((1..=MAX_HOSTS).contains(&hosts.len()) && hosts.iter().all(should_answer)).then_some(hosts)
+    }
+
+    /// Begins a lookup, or else gives the request back.
+    pub(super) fn look_up(&mut self, now: Time, mut request: Request) -> Option<Request> {
+        let topology = self.topology();
+        request.scope = request.scope.under(&topology);
+        let Some(hosts) = self.hosts_to_look_up(now, &request.prompt, &request.scope) else {
+            return Some(request);
+        };
+        // Lookups count as another run of this querier, so none can push a sweep out of a replay window.
+        let (boot, number) = (Bytes(self.next_serial.boot.0.map(|it| !it)), self.lookups.number);
+        let serial = (Serial { boot, number, ..self.next_serial }, 0);
+        let requests = std::slice::from_ref(&request);
+        let signed = self.fleet.sign(now, serial, requests, &topology, &mut self.rng);
+        let (ticket, time) = (request.callers[0].0, request.deadline - request.asked_at);
+        let mut query = OpenQuery::new(request, (0, 0), &signed, &topology, &mut self.rng);
+        hosts.iter().for_each(|&agent| query.request_extra(now, agent));
+
+        let Lookups { open, number, lately, .. } = &mut self.lookups;
+        *number += 1;
+        lately.retain(|it| now - it.0 < PER);
+        lately.extend(hosts.iter().map(|it| (now, topology.registry.agents[it.index()].store)));
+        open.push(Lookup {
+            ticket,
+            signed,
+            query,
+            receipts: Receipts::new(topology, &Absences::default())
+                .with_runs(Arc::clone(&self.fleet.runs.with_leave)),
+            round_trip: self.paths.round_trip(hosts.iter().copied()).unwrap_or(TUNING.initial_rtt),
+            has_testified: hosts.into_iter().map(|it| (it, false)).collect(),
+            ask_at: now,
+            join_at: Some(now + time.mul_f64(SHARE_ALONE)),
+        });
+        None
+    }
+
+    /// Lets a sweep vouch for the fleet, if it has shown enough for its own narrow questions to be verified.
+    /// Receipts that relays release only after its answers show nothing.
+    pub(super) fn vouch(&mut self, sweep: &OpenSweep) {
+        let until = sweep.started_at + VOUCHES_FOR;
+        if until <= self.lookups.vouched_until
+            || sweep.is_answered()
+            || sweep.receipts.may_lack_a_fifth()
+        {
+            return;
+        }
+        // Most of the hosts that it still lacks are on their way, so the last whole account counts for those.
+        let counts = sweep.receipts.counts();
+        let known = HostCounts { unheard: counts.unheard.min(self.fleet.unheard_hosts), ..counts };
+        let Tolerance { silent_ppm, absent_ppm, .. } = self.topology.registry.settings.into();
+        let is_within = |hosts: u64, ppm: u32| hosts * 1_000_000 <= counts.total() * u64::from(ppm);
+        if is_within(known.silent(), silent_ppm) && is_within(known.absent(), absent_ppm) {
+            self.lookups.vouched_until = until;
+        }
+    }
+
+    /// Sends the requests that are due. Returns the questions that must now join a sweep.
+    pub(super) fn wake_lookups(&mut self, now: Time, out: &mut Outbox) -> Vec<Request> {
+        let mut joining = Vec::new();
+        for lookup in &mut self.lookups.open {
+            if lookup.ask_at <= now {
+                lookup.ask(now, &self.paths, out);
+            }
+            if lookup.join_at.take_if(|at| *at <= now).is_some() {
+                joining.push(lookup.query.request.clone());
+            }
+        }
+        joining
+    }
+
+    /// Takes a reply on the path with no relay. `None` unless it is news for a lookup.
+    pub(super) fn take_for_lookup(
+        &mut self,
+        now: Time,
+        frame: Frame<'_>,
+        reply: &FromAgent,
+    ) -> Option<()> {
+        let (id, _) = reply.answers()?;
+        let at = self.lookups.open.iter().position(|it| it.signed.id() == id)?;
+        let lookup = &mut self.lookups.open[at];
+        lookup.take(now, frame, reply)?;
+        let (asked, sampled) = lookup.query.result(now, &lookup.receipts, true);
+        if sampled.witnesses.len() < lookup.has_testified.len() {
+            return Some(());
+        }
+
+        let Lookup { ticket, mut query, receipts, join_at, .. } = self.lookups.open.remove(at);
+        let (request, topology) = (query.request.clone(), Arc::clone(&receipts.topology));
+        let heard = sampled.witnesses.len() as u32;
+        let mut collected = Collected::new(asked, sampled, receipts.into(), self.earlier.clone());
+        (collected.complete, collected.direct_path.heard) = (true, heard);
+        collected.parts_not_awaited = (0..topology.parts.len()).collect();
+        let closed_ms = (now - request.asked_at).as_millis() as u64;
+        collected.timeline =
+            Timeline { started_unix_ms: request.unix_ms, closed_ms, ..Timeline::default() };
+        (collected.proofs, collected.suspected_forgers, collected.suspected_relays) =
+            Accusations::new(&topology, &self.fleet, &[]).for_evidence(&topology.registry);
+        let (receipts, doubted) = (collected.receipts(), &self.fleet.runs.doubted);
+        self.earlier.remember_open(&mut query, Vec::new(), (receipts, request.unix_ms), doubted);
+
+        let late = Late::of_nobody(collected.answer_id(), Arc::clone(&topology.registry));
+        self.lookups.doubled.extend(join_at.is_none().then_some((ticket, false)));
+        self.events.extend([Event::Collected(ticket, collected.into()), Event::Late(late.into())]);
+        Some(())
+    }
+}
+
+impl Lookups {
+    pub fn wake_at(&self) -> Option<Time> {
+        self.open.iter().flat_map(|it| it.join_at.into_iter().chain([it.ask_at])).min()
+    }
+
+    /// Whether this is the first answer or refusal for a question. That ends its lookup.
+    pub fn settle(&mut self, ticket: Ticket) -> bool {
+        self.open.retain(|it| it.ticket != ticket);
+        let was_settled = self.doubled.remove(&ticket);
+        self.doubled.extend((was_settled == Some(false)).then_some((ticket, true)));
+        was_settled != Some(true)
+    }
+
+    /// Ends them all. Returns the questions that are in no queue or sweep.
+    pub fn take_all(&mut self) -> impl Iterator<Item = Ticket> {
+        self.open.drain(..).filter(|it| it.join_at.is_some()).map(|it| it.ticket)
+    }
+}
+
+impl Lookup {
+    fn ask(&mut self, now: Time, paths: &Paths, out: &mut Outbox) {
+        let (topology, age) = (&*self.receipts.topology, now - self.query.request.asked_at);
+        for (&agent, &has_testified) in &self.has_testified {
+            let (Some(Place { part, seat }), Some(contact), Some(key)) =
+                (topology.place(agent), paths.contact(agent), topology.direct_key(agent))
+            else {
+                continue;
+            };
+            let is_heard = self.receipts.presence(agent) == Some(Presence::Heard);
+            let witness = self.receipts.witness_request(&self.signed, (part as usize, seat), 1);
+            let lacking = [
+                (!is_heard).then_some(wire::Request::Receipt),
+                (!has_testified).then_some(wire::Request::Witness(witness)),
+            ];
+            let text = if is_heard || has_testified { &[][..] } else { &self.signed.bytes };
+            let (sweep, stamp, copies) = (self.signed.id(), Stamp::at(now), TUNING.copies);
+            for request in lacking.into_iter().flatten() {
+                let ask = ToAgent::Ask { relay: DIRECT, sweep, stamp, copies, request };
+                out.write(contact.address, copies, |to| {
+                    key.write(to, Kind::ToAgent, agent.0, &ask, text)
+                });
+            }
+        }
+        let pause = self.round_trip.min(TUNING.longest_pause) + TUNING.shortest_pause;
+        self.ask_at = now + pause.max(age / 2);
+    }
+
+    /// It takes nothing from a run without leave. What that means is for a sweep to find out.
+    fn take(&mut self, now: Time, frame: Frame<'_>, reply: &FromAgent) -> Option<()> {
+        let (agent, topology) = (AgentId(frame.id), Arc::clone(&self.receipts.topology));
+        let has_testified = self.has_testified.get_mut(&agent)?;
+        topology.direct_key(agent).filter(|it| it.verifies(frame))?;
+        let Place { part, seat } = topology.place(agent)?;
+        match *reply {
+            FromAgent::Receipt { receipt, .. } => {
+                let heard = self.receipts.seats(part as usize, Presence::Heard);
+                let has_leave = receipt.run.is_none_or(|it| it == self.receipts.run(agent));
+                (has_leave && !heard.contains(seat)).then_some(())?;
+                let (known, receipt) = ((part as usize, heard), Aggregate::single(seat, receipt));
+                let mut new = Opened::new(&self.receipts, &self.signed, known, &receipt)?;
+                self.query.vet(&mut new);
+                self.receipts.insert(&new);
+                self.query.take_receipts(&new);
+                Some(())
+            }
+            FromAgent::Witness { seal, signature, .. } => {
+                (!std::mem::replace(has_testified, true)).then_some(())?;
+                let key = topology.registry.agent_key(agent)?;
+                let witness = Witness { agent, seal, signature }.check(&self.query.digest, &key)?;
+                self.query.insert(now, witness, &topology).map(drop)
+            }
+            _ => None,
+        }
+    }
+}
