@@ -14,7 +14,7 @@ use std::{
 };
 
 use tallyproof_registry::{AgentId, Bytes, StoreId};
-use tallyproof_sketch::{HostCounts, Serial, Tolerance, Witness};
+use tallyproof_sketch::{HostCounts, QueryMask, Serial, Tolerance, Witness};
 
 use super::{
     Collected, Event, Late, Querier, Scope, Ticket, Timeline,
@@ -226,7 +226,8 @@ impl Lookup {
                 continue;
             };
             let is_heard = self.receipts.presence(agent) == Some(Presence::Heard);
-            let witness = self.receipts.witness_request(&self.signed, (part as usize, seat), 1);
+            let (place, query) = ((part as usize, seat), QueryMask::only(0));
+            let witness = self.receipts.witness_request(&self.signed, place, query);
             let lacking = [
                 (!is_heard).then_some(wire::Request::Receipt),
                 (!has_testified).then_some(wire::Request::Witness(witness)),
