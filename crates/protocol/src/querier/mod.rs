@@ -10,6 +10,7 @@ mod coverage;
 mod fleet_state;
 mod health;
 mod late;
+mod lookup;
 mod overload;
 mod pace;
 mod paths;
@@ -34,6 +35,7 @@ use self::{
     blame::Accusations,
     fleet_state::FleetState,
     late::Listener,
+    lookup::Lookups,
     paths::Paths,
     pings::Pings,
     queue::{Queue, Request},
@@ -70,6 +72,7 @@ pub struct Querier {
     next_ticket: Ticket,
     topology: Arc<Topology>,
     queue: Queue,
+    lookups: Lookups,
     /// Oldest first.
     sweeps: Vec<OpenSweep>,
     /// The sweeps that are over, but still listen for late hosts.
@@ -123,6 +126,7 @@ impl Querier {
             next_ticket: Ticket(rng.random::<u32>().into()),
             topology,
             queue: Queue::default(),
+            lookups: Lookups::default(),
             sweeps: Vec::new(),
             closed: Vec::new(),
             fleet,
@@ -213,20 +217,20 @@ impl Querier {
         let (ticket, deadline) = (self.next_ticket, now + budget.min(TUNING.sweep_lifetime));
         self.next_ticket.0 += 1;
         let came_alone = self.queue.len() == 0 && self.has_no_caller();
-        push(
-            &mut self.queue,
-            Request {
-                callers: vec![(ticket, unix_ms)],
-                prompt,
-                is_narrow: (1..scope.seats.len() / 2)
-                    .contains(&scope.seats.iter().filter(|it| !it.is_empty()).count()),
-                came_alone,
-                scope: scope.into(),
-                asked_at: now,
-                unix_ms,
-                deadline,
-            },
-        );
+        let request = Request {
+            callers: vec![(ticket, unix_ms)],
+            prompt,
+            is_narrow: (1..scope.seats.len() / 2)
+                .contains(&scope.seats.iter().filter(|it| !it.is_empty()).count()),
+            came_alone,
+            scope: scope.into(),
+            asked_at: now,
+            unix_ms,
+            deadline,
+        };
+        if let Some(request) = self.look_up(now, request) {
+            push(&mut self.queue, request);
+        }
         Ok(ticket)
     }
 
@@ -426,6 +430,7 @@ impl Querier {
         if sweep.awaited().is_empty() && !std::mem::replace(&mut sweep.is_accounted, true) {
             self.fleet.account(now, sweep);
         }
+        self.vouch(sweep);
         let mut given = 0;
         for index in 0..sweep.queries.len() {
             if !sweep.queries[index].is_answered
@@ -571,6 +576,7 @@ impl Querier {
             self.tell_of_moves((agent, &key, from), frame.peek::<(FromAgent, _)>()?.1, out);
             return Some(());
         }
+        self.take_for_lookup(now, frame, &message);
         let (id, _) = message.answers()?;
         let sweep =
             self.sweeps.iter_mut().chain(&mut self.closed).find(|it| it.signed.id() == id)?;
@@ -599,6 +605,7 @@ impl Node for Querier {
 
     fn wake(&mut self, now: Time, out: &mut Outbox) {
         while self.wake_at().is_some_and(|due| due <= now) {
+            self.wake_lookups(now, out).into_iter().for_each(|it| self.queue.push(it));
             if self.next_start().is_some_and(|start| start <= now) {
                 self.start_sweep(now);
                 self.copy_newest_sweep();
@@ -627,6 +634,7 @@ impl Node for Querier {
             .chain(self.queue.next_late(self.time_needed()))
             .chain(self.closed.iter().map(OpenSweep::listens_until))
             .chain(self.next_start())
+            .chain(self.lookups.wake_at())
             .min()
     }
 }

@@ -20,6 +20,7 @@ use crate::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket(pub u64);
 
+#[derive(Clone)]
 pub struct Request {
     /// Each caller, and when it asked in Unix milliseconds. The sweep of an idle fleet has none.
     pub callers: Vec<(Ticket, u64)>,

@@ -56,7 +56,7 @@ use self::{
 pub use self::{
     load::Busy,
     query::OpenQuery,
-    receipts::{Absences, Presence, Presences, Receipts},
+    receipts::{Absences, Opened, Presence, Presences, Receipts},
     testimony::CHECKED_HOSTS,
     texts::Named,
     timeline::Timeline,
@@ -155,6 +155,32 @@ pub struct OpenSweep {
     freezes: Freezes,
 }
 
+impl FleetState {
+    /// The sweep that puts these questions to hosts.
+    pub fn sign(
+        &self,
+        now: Time,
+        (serial, open_behind): (Serial, u8),
+        requests: &[Request],
+        topology: &Topology,
+        rng: &mut impl CryptoRng,
+    ) -> SignedSweep {
+        let prompts = &Vec::from_iter(requests.iter().map(|it| &it.prompt));
+        let (version, key) = (topology.registry.version, &topology.key);
+        let contents = Contents { prompts, hint: self.indicators, definitions: &self.definitions };
+        let unix_ms = requests.first().map_or(0, |it| it.unix_ms_at(now));
+        let nonce = Sweep::nonce((unix_ms / 1000) as u32, rng.random());
+        let sweep = Sweep {
+            term: self.term,
+            open_behind,
+            moved: self.moved_stores(&topology.registry, serial.number),
+            ..Sweep::new(serial, version, nonce, contents, &key.question_secret())
+        };
+        let extent = self.has_met_strangers.then(|| Extent::of(&topology.registry));
+        sweep.sign_with(extent, key)
+    }
+}
+
 impl OpenSweep {
     pub fn new(
         now: Time,
@@ -163,20 +189,8 @@ impl OpenSweep {
         fleet: &FleetState,
         rng: &mut impl CryptoRng,
     ) -> Self {
-        let prompts = &Vec::from_iter(requests.iter().map(|it| &it.prompt));
-        let (version, key) = (topology.registry.version, &topology.key);
-        let contents =
-            Contents { prompts, hint: fleet.indicators, definitions: &fleet.definitions };
-        let unix_ms = requests.first().map_or(0, |it| it.unix_ms_at(now));
-        let nonce = Sweep::nonce((unix_ms / 1000) as u32, rng.random());
-        let sweep = Sweep {
-            term: fleet.term,
-            open_behind,
-            moved: fleet.moved_stores(&topology.registry, serial.number),
-            ..Sweep::new(serial, version, nonce, contents, &key.question_secret())
-        };
-        let extent = fleet.has_met_strangers.then(|| Extent::of(&topology.registry));
-        Self::of(now, (sweep.sign_with(extent, key), requests), topology, fleet, rng)
+        let signed = fleet.sign(now, (serial, open_behind), &requests, &topology, rng);
+        Self::of(now, (signed, requests), topology, fleet, rng)
     }
 
     pub fn of(

@@ -58,7 +58,8 @@ impl Querier {
 
     /// Refuses every open question, since the next sweeper has it. Late records stay open.
     fn step_down(&mut self) {
-        self.events.extend(self.queue.take_all().map(Event::Refused));
+        self.events
+            .extend(self.queue.take_all().chain(self.lookups.take_all()).map(Event::Refused));
         for mut sweep in std::mem::take(&mut self.sweeps) {
             // Relays will send its late receipts to the successor.
             sweep.is_cut_short |= !sweep.is_answered();
@@ -90,6 +91,9 @@ impl Querier {
             let event = self.events.pop_front()?;
             if let Event::Collected(ticket, _) | Event::Refused(ticket) = &event {
                 self.takeover.testator.claims.remove(ticket);
+                if !self.lookups.settle(*ticket) {
+                    continue;
+                }
             }
             if let Some(event) = self.takeover.heir.unless_unclaimed(event) {
                 return Some(event);
