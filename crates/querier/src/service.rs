@@ -49,7 +49,7 @@ use crate::fleet::restore::{
 use crate::fleet::rollout::Rollout;
 use crate::fleet::rotation::Rotator;
 use crate::fleet::store_list::StoreLists;
-use crate::fleet::{history, quarantine, relay_addresses};
+use crate::fleet::{healing, history, quarantine, relay_addresses};
 use crate::http::connections::Connections;
 use crate::http::routes;
 use crate::http::server::Server;
@@ -137,6 +137,7 @@ async fn serve<L: Link>(
     let (edits, rotator) = core.start_registry();
     tokio::spawn(recovery.clone().run(rotator.clone()));
     let rollout = Arc::new(Rollout::new(core.ledger(), core.fleet(), core.overlay()));
+    healing::start(core.ledger(), core.fleet(), core.overlay(), edits.clone(), rollout.clone());
     let matches = Arc::new(SavedMatches::new(core.ledger(), core.overlay()));
     let opening = core.start_presence(rollout.clone(), matches.clone(), topology, findings);
     let (leases, presence) = (opening.leases.clone(), opening.presence.clone());
@@ -261,7 +262,6 @@ impl Core {
         tokio::spawn(rotator.clone().follow_revocations());
         tokio::spawn(relay_addresses::follow(self.ledger(), self.fleet(), edits.clone()));
         tokio::spawn(history::compact(self.ledger(), self.fleet()));
-        crate::fleet::healing::start(self.ledger(), self.fleet(), self.overlay(), edits.clone());
         (edits, rotator)
     }
 

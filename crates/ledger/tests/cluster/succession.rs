@@ -64,4 +64,7 @@ async fn the_lead_leaves_a_data_centre_that_loses_packets() {
     let leads_anew =
         |&id: &NodeId| cluster.at(id).is_leader() && cluster.at(id).status().term > term;
     eventually("the clean majority leads", || (3..=5).find(leads_anew)).await;
+    let ready = || (1..=5).map(|id| cluster.at(id).saving_status().ready);
+    let sends_clients_away = || ready().eq([false, false, true, true, true]).then_some(());
+    eventually("only the clean majority says that it is ready", sends_clients_away).await;
 }

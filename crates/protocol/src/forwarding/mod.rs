@@ -1,8 +1,8 @@
 //! Which queriers sweep for one question, and whose answer its caller gets.
 //!
 //! 1. Ask the sweeper. With none, or if the call fails, wait briefly for another, and then sweep alone.
-//! 2. Ask each new sweeper, which has the question's sweep already. Never ask again because one is slow:
-//!    overload would then start a second sweep, and a third.
+//! 2. Ask each new sweeper, which has the question's sweep already, unless the last is finishing that.
+//!    Never ask again because one is slow: overload would then start a second sweep, and a third.
 //! 3. Keep every attempt open, since a sweeper that was replaced may only have frozen.
 //! 4. Take the first answer that stands, whatever its status. So nothing replaces a sound `suspect`.
 //! 5. An answer does not stand if a querier's trouble cost it time. It may still be given when no
@@ -42,6 +42,7 @@ pub struct Forwarding<Id, A, R> {
     /// Whether this querier has lacked a sweeper, or has had another than one that it asked. A call
     /// that fails does not show that: a busy sweeper's calls time out too.
     has_lost_a_sweeper: bool,
+    finishing: Option<Id>,
     /// The best reply so far.
     reply: (Worth, Result<A, Refused<R>>),
 }
@@ -143,8 +144,14 @@ impl<Id: Copy + PartialEq, A, R> Forwarding<Id, A, R> {
             was_busy: false,
             was_answered: false,
             has_lost_a_sweeper: false,
+            finishing: None,
             reply,
         }
+    }
+
+    /// Says which former sweeper is still answering the questions that it was given, if any is.
+    pub fn set_finishing(&mut self, finishing: Option<Id>) {
+        self.finishing = finishing;
     }
 
     /// `reigning` is the sweeper, if one is in reach.
@@ -253,6 +260,7 @@ impl<Id: Copy + PartialEq, A, R> Forwarding<Id, A, R> {
         let last = self.attempts.last_mut()?;
         let is_replaced = match (last.sweeper, reigning) {
             (Sweeper::Alone, _) => false,
+            (Sweeper::Reigning(asked), _) if Some(asked) == self.finishing => false,
             (Sweeper::Reigning(asked), Some(reigning)) => asked != reigning,
             (_, None) => !is_here,
         };

@@ -245,3 +245,18 @@ fn relays_that_keep_a_sweep_waiting_get_no_caller_refused_who_allows_half_of_the
         assert_eq!(question.next(at(ms), Some(1)), expected);
     }
 }
+
+#[test]
+fn a_sweeper_that_is_finishing_keeps_the_question_until_it_falls_silent() {
+    let mut question = forwarded();
+    question.set_finishing(Some(1));
+    assert_eq!(question.next(at(1000), Some(2)), Step::WaitUntil(at(4750)));
+    answer(&mut question, 3500, 0, swept(Suspect, 3400));
+    assert_eq!(question.next(at(3500), Some(2)), Step::Reply(Ok((Suspect, 0))));
+
+    let mut question = forwarded();
+    question.set_finishing(Some(1));
+    question.next(at(1000), Some(2));
+    question.set_finishing(None);
+    assert_asks(question.next(at(1300), Some(2)), Sweeper::Reigning(2));
+}

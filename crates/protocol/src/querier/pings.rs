@@ -35,7 +35,8 @@ const WHILE_LISTENING: u64 = 15;
 /// A busy relay may be behind by this many.
 const PONGS_ON_THEIR_WAY: u64 = 15;
 /// A relay that is silent for fewer pings than this may only be restarting, and is not gone round.
-const PINGS_TO_STAY_DOWN: u64 = 50;
+/// The other queriers then ping it for 15 more.
+const PINGS_TO_STAY_DOWN: u64 = 35;
 /// Hosts take up to this many to find a relay that is back.
 const PINGS_TO_SETTLE: u64 = 150;
 /// While no top relay answers, each ping also goes to this many others. A querier that none has

@@ -4,7 +4,8 @@
 //! 2. The sweeper names a successor, to which it copies its sweeps.
 //! 3. Once a majority has missed the sweeper's beats, the successor begins a reign. If that is lost
 //!    too, the others do in turn. Beats do not depend on sweeps, so no overload leads to this.
-//! 4. The sweeper hands over when it must stop, or when another is clearly fitter.
+//! 4. The sweeper hands over when another is clearly fitter, or when it must stop. It then finishes its
+//!    open sweeps itself.
 //!
 //! No answer relies on there being only one sweeper. A mistake here costs only time.
 
@@ -61,6 +62,7 @@ pub struct Succession<Id> {
     blames_load_until: Time,
     /// Whether this querier's answers are poor, and another's were too.
     blames_fleet: bool,
+    is_retiring: bool,
     ticked_at: Time,
     /// How many beats have been sent, and when the next is due.
     beats: u32,
@@ -71,6 +73,8 @@ pub struct Succession<Id> {
 pub struct Reign<Id> {
     pub epoch: u32,
     pub sweeper: Id,
+    /// The last sweeper, if it handed over in order to stop. Its open sweeps stay with it.
+    pub retiring: Option<Id>,
 }
 
 /// What a querier knows of the roles.
@@ -80,6 +84,8 @@ pub struct Roles<Id> {
     /// The reign's sweeper, while it is heard and has a majority.
     pub sweeper: Option<Id>,
     pub successor: Option<Id>,
+    /// The reign's retiring sweeper, while it is heard.
+    pub finishing: Option<Id>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -131,6 +137,7 @@ impl<Id: Copy + Ord> Succession<Id> {
             outdone_at: Time::default(),
             blames_load_until: Time::default(),
             blames_fleet: false,
+            is_retiring: false,
             ticked_at,
             beats,
             beat_at,
@@ -140,10 +147,23 @@ impl<Id: Copy + Ord> Succession<Id> {
     pub fn roles(&self) -> Roles<Id> {
         let is_seen = self.ticked_at - self.sweeper_seen_at < OUT_OF_TOUCH_AFTER;
         let sweeper = self.reign.map(|it| it.sweeper).filter(|_| is_seen);
-        Roles { reign: self.reign, sweeper, successor: self.successor }
+        let is_at_work = |id: &Id| match self.peers.get(id) {
+            None => self.is_retiring,
+            Some(peer) => peer.as_ref().is_some_and(|it| {
+                self.ticked_at - it.heard_at < TAKEN_OVER_AFTER
+            }),
+        };
+        let finishing = self.reign.and_then(|it| it.retiring).filter(is_at_work);
+        Roles { reign: self.reign, sweeper, successor: self.successor, finishing }
+    }
+
+    /// This querier is about to stop, and is never offered the role again.
+    pub fn retire(&mut self) {
+        (self.is_retiring, self.fitness.readiness) = (true, Readiness::Unable);
     }
 
     pub fn set_fitness(&mut self, readiness: Readiness, fleet: Reach) {
+        let readiness = if self.is_retiring { Readiness::Unable } else { readiness };
         self.fitness = Fitness { readiness, fleet, ..self.fitness };
     }
 
@@ -155,7 +175,7 @@ impl<Id: Copy + Ord> Succession<Id> {
     /// it, with an epoch above any that the fleet has seen.
     pub fn found(&mut self, now: Time, epoch: u32) {
         if self.reign.is_none() && self.can_sweep(self.fitness) {
-            self.follow(now, Reign { epoch, sweeper: self.own });
+            self.follow(now, Reign { epoch, sweeper: self.own, retiring: None });
         }
     }
 
@@ -201,7 +221,7 @@ impl<Id: Copy + Ord> Succession<Id> {
         }
         let silence = now - self.sweeper_seen_at;
         let is_anxious = (2 * TICK..2 * OUT_OF_TOUCH_AFTER).contains(&silence);
-        if now < self.beat_at && !is_sweeper && !is_anxious {
+        if now < self.beat_at && !is_sweeper && !is_anxious && !self.is_retiring {
             return Vec::new();
         }
         (self.beats, self.beat_at) = (self.beats + 1, now + RESTING_BEAT);
@@ -307,20 +327,22 @@ impl<Id: Copy + Ord> Succession<Id> {
         self.candidates().min_by_key(rank).map(|it| it.0)
     }
 
+    /// The successor has the open sweeps, which outweighs a slight lead.
     fn fittest<'a>(
         &self,
         some: impl Iterator<Item = (Id, &'a Peer<Id>)>,
     ) -> Vec<(Id, &'a Peer<Id>)> {
         let all = Vec::from_iter(some);
-        let is_outdone = |peer: &Peer<Id>| {
-            all.iter().any(|it| it.1.latest.fitness.lead_over(peer.latest.fitness) > Lead::None)
+        let is_outdone = |&(id, peer): &(Id, &Peer<Id>)| {
+            let allowed = if Some(id) == self.successor { Lead::Slight } else { Lead::None };
+            all.iter().any(|it| it.1.latest.fitness.lead_over(peer.latest.fitness) > allowed)
         };
-        all.iter().copied().filter(|it| !is_outdone(it.1)).collect()
+        all.iter().copied().filter(|it| !is_outdone(it)).collect()
     }
 
     fn begin_reign(&mut self, now: Time, sweeper: Id) {
         let epoch = self.reign.map_or(0, |it| it.epoch).saturating_add(1);
-        self.follow(now, Reign { epoch, sweeper });
+        self.follow(now, Reign { epoch, sweeper, retiring: self.is_retiring.then_some(self.own) });
     }
 
     fn follow(&mut self, now: Time, reign: Reign<Id>) {

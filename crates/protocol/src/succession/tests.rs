@@ -88,7 +88,7 @@ fn the_successor_is_in_another_site_and_takes_over_within_half_a_second() {
         assert_ne!(SITES[successor], SITES[0]);
         fault(&mut five);
         five.pass(450);
-        assert_eq!(five.reign_of(2..5), Reign { epoch: 2, sweeper: successor });
+        assert_eq!(five.reign_of(2..5), Reign { epoch: 2, sweeper: successor, retiring: None });
         five.pass(5000);
         (five.frozen, five.loss) = (Vec::new(), |_, _| 0.0);
         five.pass(20_000);
@@ -177,7 +177,7 @@ fn a_sweeper_that_reaches_the_fleet_badly_hands_over_to_the_fittest_in_under_a_s
         five.pass(400);
         assert_eq!(five.all[0].roles().successor, Some(1), "it must get the open sweeps first");
         five.pass(400);
-        assert_eq!(five.reign_of(0..5), Reign { epoch: 2, sweeper: 1 });
+        assert_eq!(five.reign_of(0..5), Reign { epoch: 2, sweeper: 1, retiring: None });
     }
 }
 
@@ -236,7 +236,7 @@ fn a_load_that_congests_every_sweeper_moves_the_role_once_but_a_cut_still_does()
         }
         five.pass(1000);
     }
-    let Reign { epoch, sweeper } = five.reign_of(0..5);
+    let Reign { epoch, sweeper, .. } = five.reign_of(0..5);
     five.all[sweeper].set_fitness(Readiness::Ready, Reach { stores: 0, top_relays: 0, ..SOUND });
     five.pass(800);
     assert_eq!([epoch, five.reign_of(0..5).epoch], [2, 3]);
@@ -262,7 +262,7 @@ fn relays_that_hide_from_each_sweeper_in_turn_move_the_role_ever_more_rarely() {
         }
         five.pass(100);
     }
-    let Reign { epoch, sweeper } = five.reign_of(0..5);
+    let Reign { epoch, sweeper, .. } = five.reign_of(0..5);
     assert_eq!(epoch - 1, 4, "moves in 100 s");
 
     // After a calm, a link that fails is again left at once.
@@ -283,4 +283,32 @@ fn a_sweeper_that_must_stop_hands_over_at_once_and_never_to_one_that_must_too() 
         assert_eq!(five.all[five.reign_of(0..5).sweeper].fitness.readiness, Readiness::Ready);
     }
     assert_eq!(five.reign_of(0..5).epoch, 5);
+}
+
+#[test]
+fn a_sweeper_that_retires_is_said_to_be_finishing_for_as_long_as_it_is_heard() {
+    let mut five = Five::new(1);
+    five.all[0].retire();
+    for ms in [100, 3000] {
+        five.pass(ms);
+        assert_ne!(five.reign_of(0..5).sweeper, 0);
+        assert!(five.all.iter().all(|it| it.roles().finishing == Some(0)));
+    }
+    five.frozen = vec![0];
+    five.pass(400);
+    assert!(five.all[1..].iter().all(|it| it.roles().finishing.is_none()));
+}
+
+#[test]
+fn a_poorly_linked_sweeper_hands_over_at_once_to_the_querier_that_has_its_sweeps() {
+    for seed in 0..SEEDS {
+        let mut five = Five::new(seed);
+        let successor = five.all[0].roles().successor.unwrap();
+        // The others reach one more top relay.
+        five.all[successor].set_fitness(Readiness::Ready, Reach { top_relays: 5, ..SOUND });
+        five.pass(300);
+        five.all[..2].iter_mut().for_each(|it| it.set_poorly_linked(true));
+        five.pass(350);
+        assert_eq!(five.reign_of(0..5).sweeper, successor);
+    }
 }

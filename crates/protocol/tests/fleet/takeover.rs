@@ -40,9 +40,10 @@ struct Pair {
 fn roles(epoch: u32) -> Roles<u64> {
     let sweeper = epoch.into();
     Roles {
-        reign: Some(Reign { epoch, sweeper }),
+        reign: Some(Reign { epoch, sweeper, retiring: None }),
         sweeper: Some(sweeper),
         successor: Some(sweeper + 1),
+        finishing: None,
     }
 }
 
@@ -142,6 +143,19 @@ fn whenever_the_sweeper_is_lost_the_same_sweep_is_answered_at_most_800_ms_later(
             );
         }
     });
+}
+
+#[test]
+fn a_sweeper_that_retires_answers_its_open_question_and_its_successor_leaves_that_alone() {
+    let mut pair = Pair::new(240, 1);
+    let ticket = pair.submit("n < 30");
+    pair.pass(100);
+    let reign = Some(Reign { epoch: 1, sweeper: 1, retiring: Some(0) });
+    let (roles, now) = (Roles { reign, finishing: Some(0), ..roles(1) }, pair.world.now);
+    pair.world.querier.follow_roles(now, 0, roles);
+    pair.successor.follow_roles(now, 1, roles);
+    assert_exactly(&pair.answer(ticket), 30);
+    assert_eq!(pair.successor.claim(pair.world.now, CLAIM), None);
 }
 
 /// Hostile relays own every path, and the path with no relay is blocked.

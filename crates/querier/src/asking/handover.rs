@@ -1,6 +1,5 @@
 //! Runs [`Succession`]: measures this querier's fitness, exchanges beats, and tells the protocol its role.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -29,7 +28,6 @@ pub struct Handover {
     started: Instant,
     succession: Mutex<Succession<NodeId>>,
     roles: watch::Sender<Roles<NodeId>>,
-    is_stopping: AtomicBool,
 }
 
 impl Handover {
@@ -42,9 +40,9 @@ impl Handover {
     ) -> Arc<Self> {
         let succession =
             Succession::new(ledger.id(), ledger.other_queriers(), rand::random()).into();
-        let (started, (roles, is_stopping)) = (Instant::now(), Default::default());
+        let (started, roles) = (Instant::now(), Default::default());
         let handover =
-            Arc::new(Self { ledger, fleet, overlay, started, succession, roles, is_stopping });
+            Arc::new(Self { ledger, fleet, overlay, started, succession, roles });
         // Weak, since the ledger keeps the listener and this keeps the ledger.
         let weak = Arc::downgrade(&handover);
         handover.ledger.listen(move |from, beat| {
@@ -58,10 +56,10 @@ impl Handover {
         handover
     }
 
-    /// Returns once another querier sweeps, or none can. This one never does again.
+    /// Returns once another querier sweeps, or none can. This one starts no sweep for them again,
+    /// but finishes the questions that it has.
     pub async fn retire(&self) {
-        self.is_stopping.store(true, Relaxed);
-        self.succession().set_fitness(Readiness::Unable, Reach::default());
+        self.succession().retire();
         let mut roles = self.roles.subscribe();
         let is_free =
             |it: &Roles<_>| it.sweeper != Some(self.ledger.id()) || it.successor.is_none();
@@ -112,7 +110,7 @@ impl Handover {
     }
 
     fn readiness(&self) -> Readiness {
-        if self.is_stopping.load(Relaxed) || self.fleet.in_force().is_none() {
+        if self.fleet.in_force().is_none() {
             Readiness::Unable
         } else if self.ledger.status().ready {
             Readiness::Ready

@@ -196,8 +196,10 @@ impl Sweeper {
             key.as_ref().map_or_else(|| Claim(rand::random()), |it| claim_for((it, prompt)));
         let (mut news, mut sweepers, mut attempt) =
             (FuturesUnordered::new(), self.overlay.role.watch(), 0);
+        let mut finishing = self.overlay.role.watch_finishing();
         let reply = loop {
             let reigning = *sweepers.borrow_and_update();
+            question.set_finishing(*finishing.borrow_and_update());
             let wake_at = match question.next(time(Instant::now()), reigning) {
                 Step::Reply(reply) => break reply,
                 Step::WaitUntil(at) => began + (at - times.asked_at),
@@ -227,6 +229,7 @@ impl Sweeper {
                 biased;
                 Some((attempt, ended)) = news.next() => question.ended(time(Instant::now()), attempt, ended),
                 Ok(()) = sweepers.changed() => {}
+                Ok(()) = finishing.changed() => {}
                 () = sleep_until(wake_at.into()) => {}
             }
         };
@@ -263,7 +266,8 @@ impl Sweeper {
         request: CountRequest,
         reply_by: Instant,
     ) -> Ended {
-        Outcome::ended(match sweeper {
+        let (within, is_repeat) = (request.within, request.is_repeat);
+        let ended = Outcome::ended(match sweeper {
             forwarding::Sweeper::Reigning(id) if id == self.ledger.id() => {
                 self.count_as_sweeper(request).await
             }
@@ -277,7 +281,16 @@ impl Sweeper {
                 Err(refusal) if refusal.is_temporary() => return Ended::Busy(refusal),
                 Err(refusal) => return Ended::Invalid(refusal),
             },
-        })
+        });
+        if is_repeat {
+            let outcome = match &ended {
+                Ended::Answered(it, _) => format!("{} is {:?}", it.answer.id, it.answer.status),
+                Ended::Busy(it) | Ended::Invalid(it) => it.reason.clone(),
+                Ended::Failed => "no answer".into(),
+            };
+            tracing::info!(?sweeper, ?within, outcome, "asked another sweeper");
+        }
+        ended
     }
 
     /// How far a question has got, if a querier in reach is sweeping for it.
@@ -502,7 +515,8 @@ impl Sweeper {
     /// `None` if this querier is not the sweeper, or has handed the question over.
     async fn count_for_all(&self, mut request: CountRequest) -> Option<Outcome> {
         let (began, mut sweepers) = (Instant::now(), self.overlay.role.watch());
-        let is_own = sweepers.wait_for(|&it| it == Some(self.ledger.id()));
+        let (own, finishing) = (Some(self.ledger.id()), self.overlay.role.watch_finishing());
+        let is_own = sweepers.wait_for(|&it| it == own || *finishing.borrow() == own);
         timeout(HEARS_OF_HANDOVER_WITHIN, is_own).await.ok()?.ok()?;
         request.within = request.within.saturating_sub(began.elapsed());
         match self.count_here(request).await {

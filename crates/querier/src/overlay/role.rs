@@ -8,6 +8,7 @@ use tokio::sync::watch;
 #[derive(Clone, Default)]
 pub struct Role {
     sweeper: watch::Sender<Option<NodeId>>,
+    finishing: watch::Sender<Option<NodeId>>,
     /// The latest epoch, and whether it is this querier's.
     epoch: watch::Sender<(u32, bool)>,
 }
@@ -35,7 +36,13 @@ impl Role {
         self.sweeper.subscribe()
     }
 
+    /// The last sweeper, while it finishes its questions before it stops. It changes before the sweeper does.
+    pub fn watch_finishing(&self) -> watch::Receiver<Option<NodeId>> {
+        self.finishing.subscribe()
+    }
+
     pub(super) fn set(&self, own: NodeId, roles: Roles<NodeId>) {
+        self.finishing.send_if_modified(|it| std::mem::replace(it, roles.finishing) != roles.finishing);
         self.epoch.send_replace((roles.reign.map_or(0, |it| it.epoch), roles.sweeper == Some(own)));
         self.sweeper.send_if_modified(|it| std::mem::replace(it, roles.sweeper) != roles.sweeper);
     }

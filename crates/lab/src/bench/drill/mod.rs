@@ -78,7 +78,7 @@ pub fn run(settings: &Settings) -> Result<ExitCode> {
     let lab = &super::open_lab(dir, settings.attach, &settings.fleet)?;
     let plan = &lab.plan()?;
     ensure!(!plan.has_inventory, "the drill's questions fit only generated hosts: use --agents");
-    let fleet = &Fleet::generate(plan.agents, plan.seed);
+    let fleet = &plan.fleet();
     let seed = if settings.attach { Seed::fresh() } else { plan.seed };
     let mut drill = Drill {
         lab,

@@ -18,6 +18,8 @@ pub struct Heir {
     /// By the epoch of their sweeper.
     kept: BTreeMap<(u32, SweepId), Kept>,
     unclaimed: Vec<Unclaimed>,
+    /// Sweeps of earlier epochs stay with their sweeper.
+    first_epoch: u32,
 }
 
 struct Kept {
@@ -49,8 +51,13 @@ impl Heir {
         None
     }
 
+    /// Resuming a sweep would take its replies away from a sweeper that is still waiting for them.
+    pub fn leave_sweeps_before(&mut self, epoch: u32) {
+        self.first_epoch = epoch;
+    }
+
     pub fn forget_old(&mut self, now: Time) {
-        self.kept.retain(|_, it| now - it.started_at < TUNING.sweep_lifetime);
+        self.kept.retain(|key, it| key.0 >= self.first_epoch && now - it.started_at < TUNING.sweep_lifetime);
         self.unclaimed.retain(|it| now < it.until);
     }
 }
@@ -128,7 +135,7 @@ impl Querier {
         });
         self.sweeps[at].carry_on(now, &mut self.fleet, &self.cores);
         self.takeover.testator.follow(&self.sweeps[at], replies);
-        tracing::debug!(?age, ?gap, queries = opening.queries.len(), "resuming a sweep");
+        tracing::info!(?age, ?gap, queries = opening.queries.len(), "resuming a sweep");
         Some(())
     }
 

@@ -46,8 +46,11 @@ impl Querier {
         self.set_term(reign.epoch.into());
         let new = (reign.sweeper == own).then_some((reign.epoch, roles.successor));
         let old = std::mem::replace(&mut self.takeover.reign, new);
+        if reign.retiring.is_some() {
+            self.takeover.heir.leave_sweeps_before(reign.epoch);
+        }
         match (old, new) {
-            (Some(_), None) => self.step_down(),
+            (Some(_), None) if reign.retiring != Some(own) => self.step_down(),
             (None, Some(_)) => self.resume_open_sweeps(now),
             _ => {}
         }

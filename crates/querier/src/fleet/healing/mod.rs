@@ -14,11 +14,12 @@ use tallyproof_registry::{Edit, ExtraPath, Pulse, Registry, RelayId};
 
 use super::edits::{Edits, Pending, RESCUE};
 use super::registry::Fleet;
+use super::rollout::Rollout;
 use crate::blocking::run_blocking;
 use crate::overlay::Overlay;
 use crate::refusal::Refusal;
 
-const LOOK_EVERY: Duration = Duration::from_millis(500);
+const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// The pause after other queriers have disagreed, or too few have replied.
 const AFTER_DOUBT: Duration = Duration::from_secs(5);
 
@@ -29,11 +30,12 @@ struct Healer {
     fleet: Arc<Fleet>,
     overlay: Arc<Overlay>,
     edits: Arc<Edits>,
+    rollout: Arc<Rollout>,
 }
 
-pub fn start(ledger: Ledger, fleet: Arc<Fleet>, overlay: Arc<Overlay>, edits: Arc<Edits>) {
+pub fn start(ledger: Ledger, fleet: Arc<Fleet>, overlay: Arc<Overlay>, edits: Arc<Edits>, rollout: Arc<Rollout>) {
     tokio::spawn(roll_call::answer(ledger.clone(), fleet.clone(), overlay.clone()));
-    let healer = Healer { ledger, fleet, overlay, edits };
+    let healer = Healer { ledger, fleet, overlay, edits, rollout };
     tokio::spawn(async move {
         healer.fleet.settled().await;
         loop {
@@ -52,10 +54,11 @@ impl Healer {
             return Ok(());
         }
         let registry = self.fleet.current().await;
+        self.hurry_any_rescue(&registry).await?;
         let Some((mut wanted, mut pulses)) = self.plan(&registry, &[]).await? else {
             return Ok(());
         };
-        if !is_rescue(&registry, &wanted, &pulses) && self.edits.is_pending("paths", "")? {
+        if !is_rescue(&registry, &wanted - &registry.extra_paths, &pulses) && self.edits.is_pending("paths", "")? {
             return Ok(());
         }
         let down =
@@ -68,13 +71,26 @@ impl Healer {
             (wanted, pulses) = (self.plan(&registry, &Vec::from_iter(doubted)).await?)
                 .ok_or_else(|| Refusal::unavailable("some querier still reaches those relays"))?;
         }
-        let kind = if is_rescue(&registry, &wanted, &pulses) { RESCUE } else { "paths" };
+        let kind = if is_rescue(&registry, &wanted - &registry.extra_paths, &pulses) { RESCUE } else { "paths" };
         let subject =
             format!("from {} extra paths to {}", registry.extra_paths.len(), wanted.len());
         tracing::warn!("going {subject}");
         let (by, action) = (self.edits.own_name.clone(), "path.review".into());
         let pending = Pending { edit: Edit::SetExtraPaths(wanted), by, action, subject };
         self.edits.submit(&self.edits.look_up(kind, "").await?, pending).await
+    }
+
+    /// A version is announced for seconds before it is used, so that it misses no new host. Hosts
+    /// that have no other path cannot wait for that.
+    async fn hurry_any_rescue(&self, newest: &Registry) -> Result<(), Refusal> {
+        let in_force = self.fleet.registry_in_force().filter(|it| it.version < newest.version);
+        if let Some(in_force) = in_force
+            && let Some(pulses) = self.overlay.read(Querier::pulses).await?
+            && is_rescue(newest, &newest.extra_paths - &in_force.extra_paths, &pulses)
+        {
+            self.rollout.hurry().await;
+        }
+        Ok(())
     }
 
     /// The paths that there should be, and the pulses behind that. `None` if nothing is to change.
@@ -110,7 +126,6 @@ fn is_down(pulses: &[Pulse], relay: RelayId) -> bool {
 }
 
 /// Whether some new path is for a relay or store that has none of its own left.
-fn is_rescue(registry: &Registry, wanted: &Paths, pulses: &[Pulse]) -> bool {
-    let mut new = wanted.difference(&registry.extra_paths);
-    new.any(|&path| registry.passed_by(path).iter().all(|&it| is_down(pulses, it)))
+fn is_rescue(registry: &Registry, new: Paths, pulses: &[Pulse]) -> bool {
+    new.into_iter().any(|path| registry.passed_by(path).iter().all(|&it| is_down(pulses, it)))
 }
