@@ -49,7 +49,7 @@ pub fn run(agents: Option<usize>) -> Result<()> {
     let dir = Path::new(DIR);
     let lab = start(dir, agents)?;
     let (plan, manifest) = (lab.plan()?, lab.manifest()?);
-    let fleet = running(Fleet::generate(plan.agents, plan.seed), &manifest)?;
+    let fleet = running(plan.fleet(), &manifest)?;
     let program = std::env::current_exe()?;
     let (tallyproof, config) =
         (program.with_file_name("tallyproof"), dir.join("fleet/client.toml"));

@@ -93,6 +93,12 @@ impl Summary {
         }
     }
 
+    /// In all, and on the worst class of link.
+    pub fn unheard_in_10_000(&self) -> [f64; 2] {
+        let by_class = self.hearing.hosts_by_class.values().map(|it| it.unheard_in_10_000());
+        [self.hearing.hosts.unheard_in_10_000(), by_class.fold(0.0, f64::max)]
+    }
+
     pub fn is_right(&self) -> bool {
         self.wrong == 0
     }

@@ -6,7 +6,7 @@ use serde::Serialize;
 
 use super::{
     judge::Outcome,
-    load::{Due, positive},
+    load::{Due, Kind, positive},
 };
 use crate::larkspur::{Catalogue, Grouping};
 
@@ -57,7 +57,12 @@ impl Extras {
         {
             let probe = catalogue.matching((share * catalogue.hosts() as f64).round() as usize);
             let group_by = groupings.next();
-            schedule.push(Due { at, in_burst: false, probe, census: true, group_by, patience });
+            schedule.push(Due {
+                census: true,
+                group_by,
+                patience,
+                ..Due::new(at, Kind::Steady, probe)
+            });
         }
         schedule.sort_by_key(|due| due.at);
     }

@@ -17,7 +17,7 @@ use tallyproof_sketch::{Answer, Evidence, NamedRelay, Status};
 
 use super::{
     fault_plan::FaultPlan,
-    load::{Asked, Due},
+    load::{Asked, Due, Kind},
     truth::History,
 };
 use crate::{
@@ -38,7 +38,7 @@ pub(super) struct Outcome {
     /// reply came first.
     pub progress_s: Option<f64>,
     pub waited_for: Option<tallyproof_sketch::WaitedFor>,
-    pub in_burst: bool,
+    pub kind: Kind,
     pub census: bool,
     pub group_by: Option<String>,
     #[serde(rename = "where")]
@@ -100,8 +100,9 @@ pub(super) fn judge_all(
     let registry = Registry::from_signed_json(&client.get("/v1/fleet")?.success()?.body)?;
     let ids = history.fleet.hosts.iter().map(|host| host.name()).zip((0..).map(AgentId)).collect();
     let judge = Judge { client, registry, history, ids, faults, switched_off: OnceLock::new() };
-    // Use few threads, so that these reads do not overload a querier.
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(4).build()?;
+    // Leave cores for the queriers, which serve these reads.
+    let threads = (rayon::current_num_threads() * 3 / 4).max(4);
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build()?;
     Ok(pool.install(|| asked.into_par_iter().map(|asked| judge.judge(asked)).collect()))
 }
 
@@ -124,7 +125,7 @@ impl Judge<'_> {
             at_s: due.at.as_secs_f64(),
             wait_s: wait.as_secs_f64(),
             progress_s: progress.map(|it| it.as_secs_f64()),
-            in_burst: due.in_burst,
+            kind: due.kind,
             census: due.census,
             group_by: due.options().group_by,
             expression: due.probe.condition.to_string(),
@@ -185,7 +186,11 @@ impl Judge<'_> {
                 span_ms: self.history.span_ms(in_flight),
                 damaged: self.history.damaged(in_flight),
                 is_unheard: &|host| unheard.contains(&host),
-                is_excused: &|host| off.contains(&host),
+                is_excused: &|host| {
+                    let profile = self.history.fleet.hosts.get(host.index());
+                    profile.is_some_and(|it| !due.probe.condition.is_in_scope(it))
+                        || off.contains(&host)
+                },
             });
         }
         let case = Case {
@@ -260,6 +265,6 @@ impl Judge<'_> {
     }
 
     fn read(&self, answer: &Answer, part: &str) -> Result<Reply> {
-        self.client.get(&format!("/v1/queries/{}{part}", answer.id))?.success()
+        self.client.until_done(|it| it.get(&format!("/v1/queries/{}{part}", answer.id)))
     }
 }

@@ -3,7 +3,7 @@
 //! (coordinated omission).
 
 use std::{
-    iter,
+    fmt, iter,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicUsize, Ordering},
@@ -12,8 +12,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use rand::RngExt;
+use serde::Serialize;
+use serde_json::{Value, json};
 use tallyproof_api::client::{Client, Progress, Reply};
 use tallyproof_sketch::AskOptions;
 
@@ -23,12 +25,13 @@ use crate::{
 };
 
 const USUAL_RATE: f64 = 50.0;
+const TOKENS_LAST_S: u32 = 24 * 3600;
 const PROGRESS_EVERY: Duration = Duration::from_secs(15);
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(about = None, long_about = None)]
 pub(super) struct Load {
-    /// Questions a minute, at random times [default: 50, or 0 with --burst]
+    /// Questions a minute, at random times [default: 50, 120 in an incident, or 0 with --burst]
     #[arg(long, value_parser = zero_or_more)]
     rate: Option<f64>,
     /// Ask this many questions in the same instant, again and again, on top of any --rate
@@ -45,10 +48,33 @@ pub(super) struct Load {
     questions: Option<usize>,
 }
 
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Kind {
+    /// At a random time.
+    #[default]
+    Steady,
+    Burst,
+    /// With ten hashes, in a volley.
+    Long,
+    OneHost,
+}
+
+impl fmt::Display for Kind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Steady => "steady",
+            Self::Burst => "burst",
+            Self::Long => "long",
+            Self::OneHost => "one host",
+        })
+    }
+}
+
 pub(super) struct Due {
     /// From the start of the run.
     pub at: Duration,
-    pub in_burst: bool,
+    pub kind: Kind,
     pub probe: Probe,
     pub census: bool,
     pub group_by: Option<Grouping>,
@@ -56,6 +82,10 @@ pub(super) struct Due {
 }
 
 impl Due {
+    pub fn new(at: Duration, kind: Kind, probe: Probe) -> Self {
+        Self { at, kind, probe, census: false, group_by: None, patience: None }
+    }
+
     pub fn options(&self) -> AskOptions {
         AskOptions {
             patience: self.patience,
@@ -75,6 +105,8 @@ pub(super) struct Asked {
 /// One client for each querier.
 pub(super) struct Askers {
     clients: Vec<Client>,
+    /// If there are none, the admin asks.
+    tokens: Vec<String>,
     failover: bool,
     watches_progress: bool,
 }
@@ -89,6 +121,10 @@ impl Load {
             duration_s,
             questions: None,
         }
+    }
+
+    pub fn or_rate(&self, rate: Option<f64>) -> Self {
+        Self { rate: self.rate.or(rate), ..*self }
     }
 
     pub fn rate_per_minute(&self) -> f64 {
@@ -120,19 +156,12 @@ impl Load {
         let mut rng = seed.rng("arrivals", 0);
         let bursts = (0..self.bursts_in(span.as_secs_f64())).flat_map(|beat| {
             let at = Duration::from_secs_f64(beat as f64 * self.burst_every_s);
-            iter::repeat_n((at, true), self.burst.unwrap_or(0))
+            iter::repeat_n((at, Kind::Burst), self.burst.unwrap_or(0))
         });
-        let steady = iter::repeat_with(|| (span.mul_f64(rng.random()), false));
+        let steady = iter::repeat_with(|| (span.mul_f64(rng.random()), Kind::Steady));
         let mut times: Vec<_> = bursts.chain(steady).take(probes.len()).collect();
         times.sort_unstable();
-        let due = |((at, in_burst), probe)| Due {
-            at,
-            in_burst,
-            probe,
-            census: false,
-            group_by: None,
-            patience: None,
-        };
+        let due = |((at, kind), probe)| Due::new(at, kind, probe);
         times.into_iter().zip(probes).map(due).collect()
     }
 
@@ -146,9 +175,21 @@ impl Askers {
         let client = |querier| lab.client().inspect(|client| client.prefer(querier));
         Ok(Self {
             clients: (0..lab.plan()?.queriers).map(client).collect::<Result<_>>()?,
+            tokens: Vec::new(),
             failover,
             watches_progress,
         })
+    }
+
+    /// Makes a token for each analyst. Questions fall to them at random, but all that is due in one instant is one's.
+    pub fn for_analysts(self, analysts: usize) -> Result<Self> {
+        let create = |_| {
+            let name = format!("bench-{:08x}", rand::random::<u32>());
+            let body = json!({ "name": name, "role": "analyst", "expires_in_s": TOKENS_LAST_S });
+            let created: Value = self.clients[0].post("/v1/tokens", &body)?.success()?.json()?;
+            Ok(created["token"].as_str().context("a new token has no secret")?.to_owned())
+        };
+        Ok(Self { tokens: (0..analysts).map(create).collect::<Result<_>>()?, ..self })
     }
 
     /// One question at each querier, which is not counted.
@@ -196,6 +237,8 @@ impl Askers {
     /// Also gives when nine tenths of the hosts were first shown as heard.
     fn ask_and_watch(&self, querier: usize, due: &Due) -> (Result<Reply>, Option<Instant>) {
         let (client, shown_at) = (&self.clients[querier], Arc::new(OnceLock::new()));
+        let analyst = (due.at.as_nanos() as usize).checked_rem(self.tokens.len());
+        let client = &analyst.map_or(client.clone(), |it| client.with_token(&self.tokens[it]));
         let noted = Arc::clone(&shown_at);
         let note = move |Progress { heard, pending, .. }| {
             if heard > 0 && heard >= 9 * pending {
@@ -248,7 +291,8 @@ mod tests {
         let probes = vec![Probe { condition: Condition::Encrypted, truth: 0 }; count];
         let schedule = load.schedule(probes, span, Seed(1));
         assert!(schedule.iter().all(|due| due.at < span));
-        [true, false].map(|kind| schedule.iter().filter(|due| due.in_burst == kind).count())
+        [Kind::Burst, Kind::Steady]
+            .map(|kind| schedule.iter().filter(|due| due.kind == kind).count())
     }
 
     #[test]

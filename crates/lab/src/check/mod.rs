@@ -88,7 +88,7 @@ impl Settings {
             "the check's questions fit only generated hosts: use --agents"
         );
         ensure!(matches!(plan.queriers, 3 | 5), "the check's faults are made for 3 or 5 queriers");
-        let (recorder, fleet) = (Recorder::create(path)?, Fleet::generate(plan.agents, plan.seed));
+        let (recorder, fleet) = (Recorder::create(path)?, plan.fleet());
         let queriers = lab.manifest()?.queriers.into_iter().map(|querier| querier.name).collect();
         let (agents, relays, Seed(seed)) = (plan.agents, plan.relays, plan.seed);
         recorder.record(Event::Begin { queriers, agents, relays, seed });

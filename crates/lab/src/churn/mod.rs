@@ -69,7 +69,7 @@ pub fn run(settings: &Settings) -> Result<ExitCode> {
     let span = Duration::from_secs(settings.duration_s.into());
     let in_span =
         |per_minute: u32| (per_minute as usize * settings.duration_s as usize).div_ceil(60);
-    let mut hosts = larkspur::Fleet::generate(plan.agents, plan.seed).hosts;
+    let mut hosts = plan.fleet().hosts;
     hosts.shuffle(&mut plan.seed.rng("churn", 0));
     let leavers = hosts.get(..in_span(settings.changes / 2)).context("too few hosts for that")?;
     let new_agents = NewAgents::start(plan.link_model)?;

@@ -8,9 +8,13 @@ use super::{PATCHES, Profile, REGIONS, ROLES, signature_name, store_name};
 pub enum Condition {
     Region(u8),
     Store(u32),
+    /// The host of this name, whatever its facts.
+    Host(Profile),
     Role(u8),
     Patch(u8),
     Signature(u8),
+    /// Hashes that no host has, and perhaps a signature.
+    AnyOf(Vec<[u8; 32]>, Option<u8>),
     Encrypted,
     DiskFreeBelow(u8),
     UptimeAtLeast(u32),
@@ -23,6 +27,12 @@ impl Condition {
         match self {
             Self::Region(region) => host.region == *region,
             Self::Store(store) => host.store == *store,
+            Self::Host(it) => {
+                (it.store, it.role, it.number) == (host.store, host.role, host.number)
+            }
+            Self::AnyOf(_, signature) => {
+                signature.is_some_and(|it| Self::Signature(it).holds(host))
+            }
             Self::Role(role) => host.role == *role,
             Self::Patch(patch) => host.patch == *patch,
             Self::Signature(signature) => host.signatures >> signature & 1 == 1,
@@ -31,6 +41,15 @@ impl Condition {
             Self::UptimeAtLeast(seconds) => host.uptime_s >= *seconds,
             Self::Not(condition) => !condition.holds(host),
             Self::Both(both) => both.iter().all(|condition| condition.holds(host)),
+        }
+    }
+
+    /// False if the question is about one host, and that is another.
+    pub fn is_in_scope(&self, host: &Profile) -> bool {
+        match self {
+            Self::Host(_) => self.holds(host),
+            Self::Both(both) => both.iter().all(|condition| condition.is_in_scope(host)),
+            _ => true,
         }
     }
 
@@ -53,6 +72,11 @@ impl fmt::Display for Condition {
         match self {
             Self::Region(region) => write!(f, "region == {:?}", REGIONS[usize::from(*region)]),
             Self::Store(store) => write!(f, "store == {:?}", store_name(*store)),
+            Self::Host(host) => write!(f, "host == {:?}", host.name()),
+            Self::AnyOf(hashes, signature) => {
+                let names = hashes.iter().map(hex::encode).chain(signature.map(signature_name));
+                write!(f, "signatures.exists(s, s in {:?})", Vec::from_iter(names))
+            }
             Self::Role(role) => write!(f, "role == {:?}", ROLES[usize::from(*role)].0),
             Self::Patch(patch) => write!(f, "patch == {:?}", PATCHES[usize::from(*patch)].0),
             Self::Signature(signature) => {

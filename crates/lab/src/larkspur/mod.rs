@@ -11,7 +11,7 @@ use serde_json::json;
 pub use self::{
     condition::Condition,
     grouping::{Grouping, Spread},
-    questions::{Catalogue, Mix, Probe},
+    questions::{Catalogue, Mix, Probe, findings},
 };
 use crate::{Seed, inventory::Entry};
 
@@ -61,7 +61,12 @@ pub fn store_name(store: u32) -> String {
 
 impl Fleet {
     pub fn generate(agents: usize, seed: Seed) -> Self {
-        let stores = store_sizes(agents, seed).into_par_iter().enumerate();
+        Self::with_stores(agents, None, seed)
+    }
+
+    /// With `None`, the stores are as large as Larkspur's.
+    pub fn with_stores(agents: usize, stores: Option<usize>, seed: Seed) -> Self {
+        let stores = store_sizes(agents, stores, seed).into_par_iter().enumerate();
         Self { hosts: stores.flat_map_iter(|(store, size)| fill(store, size, seed)).collect() }
     }
 
@@ -106,8 +111,8 @@ impl Profile {
 }
 
 /// Log-normal, from corner shops with a dozen hosts to depots with over a thousand.
-fn store_sizes(agents: usize, seed: Seed) -> Vec<usize> {
-    let stores = (agents * STORES / AGENTS).max(MIN_STORES).min(agents);
+fn store_sizes(agents: usize, stores: Option<usize>, seed: Seed) -> Vec<usize> {
+    let stores = stores.unwrap_or((agents * STORES / AGENTS).max(MIN_STORES)).min(agents);
     let mut rng = seed.rng("store sizes", 0);
     let mut normal = || (0..12).map(|_| rng.random::<f64>()).sum::<f64>() - 6.0;
     let weights: Vec<f64> = (0..stores).map(|_| (0.75 * normal()).exp()).collect();
@@ -188,9 +193,16 @@ mod tests {
 
     #[test]
     fn the_reference_fleet_has_2100_stores_of_uneven_size() {
-        let sizes = store_sizes(AGENTS, Seed(1));
+        let sizes = store_sizes(AGENTS, None, Seed(1));
         assert_eq!((sizes.len(), sizes.iter().sum()), (2100, AGENTS));
         assert!(sizes.iter().any(|&size| size < 30) && sizes.iter().any(|&size| size > 900));
+    }
+
+    #[test]
+    fn a_fleet_may_have_many_small_stores_of_uneven_size() {
+        let sizes = store_sizes(AGENTS, Some(20_000), Seed(1));
+        assert_eq!((sizes.len(), sizes.iter().sum()), (20_000, AGENTS));
+        assert!(sizes.iter().any(|&size| size < 4) && sizes.iter().any(|&size| size > 100));
     }
 
     #[test]

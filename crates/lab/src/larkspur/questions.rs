@@ -18,6 +18,8 @@ pub enum Mix {
     Larkspur,
     Rare,
     Common,
+    /// As `Larkspur`, beside which `bench` runs the rest of an incident's load.
+    Incident,
     /// One question, which this many hosts match.
     Matching(usize),
 }
@@ -77,7 +79,7 @@ impl Catalogue {
 
     pub fn draw(&self, mix: Mix, questions: usize) -> Vec<Probe> {
         let rare = match mix {
-            Mix::Larkspur => questions.div_ceil(2),
+            Mix::Larkspur | Mix::Incident => questions.div_ceil(2),
             Mix::Rare => questions,
             Mix::Common => 0,
             Mix::Matching(hosts) => return vec![self.matching(hosts); questions],
@@ -110,10 +112,12 @@ impl FromStr for Mix {
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         match text {
             "larkspur" => Ok(Self::Larkspur),
+            "incident" => Ok(Self::Incident),
             "rare" => Ok(Self::Rare),
             "common" => Ok(Self::Common),
-            _ => (text.parse().map(Self::Matching))
-                .map_err(|_| "give larkspur, rare, common, or how many hosts should match"),
+            _ => (text.parse().map(Self::Matching)).map_err(
+                |_| "give larkspur, rare, common, incident, or how many hosts should match",
+            ),
         }
     }
 }
@@ -133,10 +137,14 @@ fn zipf(probes: &[Probe], count: usize, offset: f64) -> Vec<Probe> {
     (0..count).map(pick).collect()
 }
 
-fn everyday_conditions() -> Vec<Condition> {
+/// What an analyst may look for on a host.
+pub fn findings() -> Vec<Condition> {
     let findings = (0..SIGNATURES + 4).map(Condition::Signature);
     let findings = findings.chain([3, 5, 10, 20, 40].map(Condition::DiskFreeBelow));
-    let findings = findings.chain([Condition::Encrypted.negated()]);
+    findings.chain([Condition::Encrypted.negated()]).collect()
+}
+
+fn everyday_conditions() -> Vec<Condition> {
     let patches = (0..PATCHES.len() as u8).map(Condition::Patch);
     let scopes: Vec<_> = (patches.chain((0..ROLES.len() as u8).map(Condition::Role)))
         .chain((0..REGIONS.len() as u8).map(Condition::Region))
@@ -144,7 +152,7 @@ fn everyday_conditions() -> Vec<Condition> {
 
     let mut conditions = vec![Condition::Encrypted, Condition::Store(1), Condition::Store(7)];
     conditions.extend(scopes.iter().flat_map(|scope| [scope.clone(), scope.clone().negated()]));
-    for finding in findings {
+    for finding in findings() {
         conditions.extend(scopes.iter().map(|scope| scope.clone().and(finding.clone())));
         conditions.push(finding);
     }

@@ -12,7 +12,7 @@ use tallyproof_registry::AgentId;
 use crate::{
     Plan,
     inventory::{self, Entry},
-    larkspur, manifest,
+    manifest,
 };
 
 const GIVEN_FILE: &str = "inventory.jsonl";
@@ -32,7 +32,7 @@ pub(super) fn load(fleet_dir: &Path, plan: &Plan, given: Option<Vec<Entry>>) -> 
     let (copy, changes) = (fleet_dir.join(GIVEN_FILE), fleet_dir.join(CHANGES_FILE));
     let mut entries = match given {
         None if plan.has_inventory => inventory::read(&copy)?,
-        None => larkspur::Fleet::generate(plan.agents, plan.seed).inventory(),
+        None => plan.fleet().inventory(),
         Some(given) => {
             let old = if copy.exists() { inventory::read(&copy)? } else { Vec::new() };
             let pairs = || old.iter().zip(&given);

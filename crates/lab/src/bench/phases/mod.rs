@@ -104,6 +104,21 @@ impl Phases {
     }
 }
 
+impl Phases {
+    /// What each phase takes, typically and at the 99th percentile, unless that is next to nothing.
+    pub fn brief(&self) -> impl fmt::Display {
+        fmt::from_fn(|f| {
+            for Phase { name, takes_ms: [usual, slow], .. } in &self.phases {
+                if *slow >= 50.0 {
+                    let name = name.trim_start_matches("last ").split(' ').next().unwrap_or(name);
+                    write!(f, "{name} {usual}/{slow} ")?;
+                }
+            }
+            write!(f, "{}", self.activity.brief())
+        })
+    }
+}
+
 impl Timed<'_> {
     /// When each of [`NAMES`] began and ended, from when the question was due. Receipts come while
     /// orders still go out. The other phases follow each other, and add up to the wait.

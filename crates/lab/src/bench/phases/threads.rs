@@ -17,6 +17,7 @@ use crate::{Lab, absence::unix_ms, meter::Role};
 const EVERY: Duration = Duration::from_millis(100);
 /// Reading thousands of relays would take a core from them.
 const MOST_OF_A_KIND: usize = 32;
+const BUSIEST_THREAD: &str = "busiest thread";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Kind {
@@ -216,7 +217,7 @@ impl Samples {
         }
         let of_kind = |kind| used.range((kind, 0)..=(kind, u32::MAX)).map(|it| *it.1);
         let busiest = of_kind(Kind::Queriers).max_by(|a, b| a.running_ms.total_cmp(&b.running_ms));
-        let mut rows = Vec::from_iter(busiest.map(|it| it.row("busiest thread", ms)));
+        let mut rows = Vec::from_iter(busiest.map(|it| it.row(BUSIEST_THREAD, ms)));
         for (kind, name) in [
             (Kind::Queriers, "queriers"),
             (Kind::TopRelays, "top relays"),
@@ -234,6 +235,15 @@ impl Samples {
             machine_busy_percent: 100.0 * (all - idle - withheld) / all.max(1.0),
             machine_withheld_percent: 100.0 * withheld / all.max(1.0),
         }
+    }
+}
+
+impl Activity {
+    /// How much the queriers' busiest thread ran, and how much it waited for a core.
+    pub fn brief(&self) -> String {
+        let busiest = self.rows.iter().find(|row| row.name == BUSIEST_THREAD);
+        let [ran, waited] = busiest.map_or([0.0; 2], |it| [it.computing + it.sending, it.runnable]);
+        format!("thread {ran:.0}+{waited:.0}% withheld {:.0}%", self.machine_withheld_percent)
     }
 }
 
