@@ -1,15 +1,16 @@
 //! Monitors that run beside the benchmark's questions: whether they are on time, and right.
 
 use std::{
+    collections::BTreeMap,
     fmt, iter, thread,
     time::{Duration, Instant},
 };
 
 use anyhow::Result;
-use rayon::prelude::*;
+use rayon::{iter::Either, prelude::*};
 use serde::Serialize;
 use serde_json::json;
-use tallyproof_api::client::Client;
+use tallyproof_api::client::{Client, Reply};
 use tallyproof_api::monitor::{self, Check, Health, MonitorHistory};
 
 use super::{incident, truth::History};
@@ -19,6 +20,7 @@ use crate::{
 };
 
 const USUAL_EVERY_S: u32 = 60;
+const SIDE_BY_SIDE: usize = 16;
 const FIRST_CHECKS_WITHIN: Duration = Duration::from_secs(60);
 /// A check may be this late, or a tenth of its period if that is longer.
 const LEAST_GRACE_MS: u64 = 5000;
@@ -42,8 +44,8 @@ pub(super) struct Running {
     client: Client,
     wanted: usize,
     every_s: u32,
-    /// Each one's question, and when it was made.
-    made: Vec<(Condition, u64)>,
+    /// By its number, each one's question and when it was made.
+    made: BTreeMap<usize, (Condition, u64)>,
     refusal: Option<String>,
 }
 
@@ -84,20 +86,36 @@ impl Monitors {
         };
         let (wanted, every_s) =
             (self.monitors.unwrap_or(count), self.monitor_every_s.unwrap_or(every_s));
-        let mut running =
-            Running { client: lab.client()?, wanted, every_s, made: Vec::new(), refusal: None };
-        for condition in catalogue.draw(mix, wanted).into_iter().map(|it| it.condition).map(reword)
-        {
+        let mut running = Running {
+            client: lab.client()?,
+            wanted,
+            every_s,
+            made: BTreeMap::new(),
+            refusal: None,
+        };
+        let conditions = catalogue.draw(mix, wanted).into_iter().map(|it| it.condition).map(reword);
+        let make = |(number, condition): (usize, Condition)| {
             let body = json!({ "where": condition.to_string(), "every_s": every_s });
-            let reply = running.client.put(&path(running.made.len()), &body)?;
-            if let Err(refusal) = reply.success() {
-                running.refusal = Some(format!("{refusal:#}"));
-                break;
+            match running.client.put(&path(number), &body).and_then(Reply::success) {
+                Ok(_) => Either::Left((number, (condition, absence::unix_ms()))),
+                Err(error) => Either::Right(((number, condition), format!("{error:#}"))),
             }
-            running.made.push((condition, absence::unix_ms()));
+        };
+        let conditions = Vec::from_iter(conditions.enumerate()).into_par_iter();
+        let refused: Vec<_>;
+        (running.made, refused) = side_by_side(|| conditions.partition_map(make))?;
+        // Those that are made side by side may conflict, so only one that fails alone is refused.
+        for (again, _) in refused {
+            match make(again) {
+                Either::Left(made) => running.made.extend([made]),
+                Either::Right((_, refusal)) => {
+                    running.refusal = Some(refusal);
+                    break;
+                }
+            }
         }
         let deadline = Instant::now() + FIRST_CHECKS_WITHIN;
-        for number in 0..running.made.len() {
+        for &number in running.made.keys() {
             let read = || running.client.get(&path(number))?.success()?.json::<monitor::Monitor>();
             while Instant::now() < deadline && read()?.last_check.is_none() {
                 thread::sleep(Duration::from_millis(200));
@@ -112,7 +130,7 @@ impl Running {
         let every_ms = u64::from(self.every_s) * 1000;
         let allowed_ms = every_ms + LEAST_GRACE_MS.max(every_ms / 10);
         let (mut checks, mut on_time, mut longest_ms) = (Vec::new(), 0, 0);
-        for (number, (condition, made_ms)) in self.made.iter().enumerate() {
+        for (&number, (condition, made_ms)) in &self.made {
             let reply = self.client.get(&format!("{}/history?limit=1440", path(number)))?;
             let mut own = reply.success()?.json::<MonitorHistory>()?.checks;
             own.retain(|check| unix_ms(check) <= end_ms);
@@ -140,7 +158,8 @@ impl Running {
 
 impl Drop for Running {
     fn drop(&mut self) {
-        (0..self.made.len()).for_each(|number| drop(self.client.delete(&path(number))));
+        let delete = |(&number, _)| drop(self.client.delete(&path(number)));
+        side_by_side(|| self.made.par_iter().for_each(delete)).ok();
     }
 }
 
@@ -170,6 +189,11 @@ impl fmt::Display for Checked {
         write!(f, ", gap {longest_gap_s:.0} s for {every_s}")?;
         writeln!(f, ", {verified}/{checks} checks verified, {} wrong", self.wrong)
     }
+}
+
+/// A change mostly waits, so this has more threads than a small machine has cores.
+fn side_by_side<T: Send>(work: impl FnOnce() -> T + Send) -> Result<T> {
+    Ok(rayon::ThreadPoolBuilder::new().num_threads(SIDE_BY_SIDE).build()?.install(work))
 }
 
 /// The longest time with no verified check that reaches into the run.
