@@ -146,7 +146,8 @@ impl Links {
             let all = &all;
             let seen = move |by: NodeId, of: NodeId| all[&by].seen.get(&of).copied();
             let ends = all.keys().map(move |&other| [seen(id, other), seen(other, id)]);
-            ends.filter(|it| it.iter().any(Option::is_some)).map(|it| it.map(Option::unwrap_or_default))
+            ends.filter(|it| it.iter().any(Option::is_some))
+                .map(|it| it.map(Option::unwrap_or_default))
         };
         let is_well_linked = |id| {
             let is_sound = |[a, b]: &[Losses; 2]| {
@@ -205,7 +206,9 @@ mod tests {
                 }
             }
             // Those that end together may do so in any order.
-            for (_, from, to, began) in Vec::from_iter(open.extract_if(.., |it| it.0 <= ms)).into_iter().rev() {
+            for (_, from, to, began) in
+                Vec::from_iter(open.extract_if(.., |it| it.0 <= ms)).into_iter().rev()
+            {
                 let reply = all[&to].pulse(is_willing(to), at(ms));
                 let links = all.get_mut(&from).unwrap();
                 links.end(to, at(began), at(ms));
@@ -237,14 +240,20 @@ mod tests {
     fn only_loss_on_a_link_that_the_majority_needs_makes_a_querier_poorly_linked() {
         assert_eq!(poorly_linked(|_| true, losing(|[low, high]| low == 1 && high >= 3)).len(), 1);
         assert_eq!(poorly_linked(|_| true, losing(|[low, high]| low == 1 && high >= 4)), []);
-        assert_eq!(poorly_linked(|_| true, |[low, _], ms| if low == 1 && ms > 5000 { 500 } else { 0 }), []);
+        assert_eq!(
+            poorly_linked(|_| true, |[low, _], ms| if low == 1 && ms > 5000 { 500 } else { 0 }),
+            []
+        );
     }
 
     #[test]
     fn queriers_that_keep_pausing_or_are_briefly_cut_off_make_none_poorly_linked() {
-        let pausing = |[_, high]: [NodeId; 2], ms| 300u64.saturating_sub(ms % 800) * u64::from(high < 5);
+        let pausing =
+            |[_, high]: [NodeId; 2], ms| 300u64.saturating_sub(ms % 800) * u64::from(high < 5);
         assert_eq!(poorly_linked(|_| true, pausing), []);
-        let cut = |ends, ms| if leaves_the_first_site(ends) && (5000..5400).contains(&ms) { 720 } else { 30 };
+        let cut = |ends, ms| {
+            if leaves_the_first_site(ends) && (5000..5400).contains(&ms) { 720 } else { 30 }
+        };
         assert_eq!(poorly_linked(|_| true, cut), []);
     }
 

@@ -63,7 +63,8 @@ async fn pulse(node: &Node, peer: NodeId, turn: u32) -> Infallible {
             continue;
         }
         let began = Instant::now();
-        let reply = node.peers.call_on(Lane::Pulses(turn), peer, &Request::Pulse, PULSE_TIMEOUT).await;
+        let reply =
+            node.peers.call_on(Lane::Pulses(turn), peer, &Request::Pulse, PULSE_TIMEOUT).await;
         let mut links = node.peers.links();
         match reply {
             Ok(Reply::Pulse(pulse)) => links.hear(peer, Some(pulse)),

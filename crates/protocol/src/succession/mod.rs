@@ -149,9 +149,9 @@ impl<Id: Copy + Ord> Succession<Id> {
         let sweeper = self.reign.map(|it| it.sweeper).filter(|_| is_seen);
         let is_at_work = |id: &Id| match self.peers.get(id) {
             None => self.is_retiring,
-            Some(peer) => peer.as_ref().is_some_and(|it| {
-                self.ticked_at - it.heard_at < TAKEN_OVER_AFTER
-            }),
+            Some(peer) => {
+                peer.as_ref().is_some_and(|it| self.ticked_at - it.heard_at < TAKEN_OVER_AFTER)
+            }
         };
         let finishing = self.reign.and_then(|it| it.retiring).filter(is_at_work);
         Roles { reign: self.reign, sweeper, successor: self.successor, finishing }
@@ -280,7 +280,9 @@ impl<Id: Copy + Ord> Succession<Id> {
             }
             let lead =
                 if peer.is_in_touch(now) { peer.latest.fitness.lead_over(own) } else { Lead::None };
-            for (since, least) in peer.leads_since.iter_mut().zip([Lead::Slight, Lead::Wide, Lead::Certain]) {
+            for (since, least) in
+                peer.leads_since.iter_mut().zip([Lead::Slight, Lead::Wide, Lead::Certain])
+            {
                 *since = since.or(Some(now)).filter(|_| lead >= least);
             }
         }
@@ -290,7 +292,11 @@ impl<Id: Copy + Ord> Succession<Id> {
             self.rest = REST;
         }
         let is_due_by = |peer: &Peer<Id>, at: Time| {
-            let terms = [(SLIGHT_LEAD_FOR, self.rest.max(5 * REST)), (WIDE_LEAD_FOR, self.rest), (Duration::ZERO, self.rest)];
+            let terms = [
+                (SLIGHT_LEAD_FOR, self.rest.max(5 * REST)),
+                (WIDE_LEAD_FOR, self.rest),
+                (Duration::ZERO, self.rest),
+            ];
             peer.leads_since.iter().zip(terms).any(|(since, (lasting, rest))| {
                 since.is_some_and(|it| it + lasting <= at)
                     && self.handed_at.is_none_or(|it| it + rest <= at)

@@ -41,8 +41,7 @@ impl Handover {
         let succession =
             Succession::new(ledger.id(), ledger.other_queriers(), rand::random()).into();
         let (started, roles) = (Instant::now(), Default::default());
-        let handover =
-            Arc::new(Self { ledger, fleet, overlay, started, succession, roles });
+        let handover = Arc::new(Self { ledger, fleet, overlay, started, succession, roles });
         // Weak, since the ledger keeps the listener and this keeps the ledger.
         let weak = Arc::downgrade(&handover);
         handover.ledger.listen(move |from, beat| {

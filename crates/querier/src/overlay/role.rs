@@ -42,7 +42,8 @@ impl Role {
     }
 
     pub(super) fn set(&self, own: NodeId, roles: Roles<NodeId>) {
-        self.finishing.send_if_modified(|it| std::mem::replace(it, roles.finishing) != roles.finishing);
+        self.finishing
+            .send_if_modified(|it| std::mem::replace(it, roles.finishing) != roles.finishing);
         self.epoch.send_replace((roles.reign.map_or(0, |it| it.epoch), roles.sweeper == Some(own)));
         self.sweeper.send_if_modified(|it| std::mem::replace(it, roles.sweeper) != roles.sweeper);
     }

@@ -57,7 +57,9 @@ impl Heir {
     }
 
     pub fn forget_old(&mut self, now: Time) {
-        self.kept.retain(|key, it| key.0 >= self.first_epoch && now - it.started_at < TUNING.sweep_lifetime);
+        self.kept.retain(|key, it| {
+            key.0 >= self.first_epoch && now - it.started_at < TUNING.sweep_lifetime
+        });
         self.unclaimed.retain(|it| now < it.until);
     }
 }

@@ -50,6 +50,15 @@ pub struct Hearing {
     /// When the last own sweep that was looked at began.
     swept_at: Option<Time>,
     misses_most: bool,
+    /// When pings last showed a store with no route. They then explain a poor sweep, and say whether
+    /// another querier would do better.
+    lacked_routes_at: Option<Time>,
+}
+
+impl Hearing {
+    fn had_routes_since(&self, began: Time) -> bool {
+        self.lacked_routes_at < Some(began)
+    }
 }
 
 /// A querier's latest run of poor answers. Pings show nothing of a link that loses only some replies.
@@ -66,6 +75,10 @@ impl Querier {
     /// Like [`Self::ping`], and says how the earlier pings have fared.
     pub fn gauge_reach(&mut self, now: Time, out: &mut Outbox) -> Reach {
         self.takeover.heir.forget_old(now);
+        let stores = self.stores_with_a_route();
+        if stores < self.topology.stores().count() {
+            self.takeover.hearing.lacked_routes_at = Some(now);
+        }
         self.gauge_hearing();
         let poor = &mut self.takeover.poor_answers;
         if self.takeover.reign.is_some() {
@@ -86,7 +99,7 @@ impl Querier {
         let top_relays = self.relays_answering_pings().into_iter().filter(is_top).count();
         let reach = Reach {
             registry_version: registry.version,
-            stores: self.stores_with_a_route(),
+            stores,
             is_deaf: self.fleet.pings.is_deaf() || self.takeover.hearing.misses_most,
             answers_poorly: self.takeover.poor_answers.have_lasted,
             top_relays,
@@ -109,17 +122,24 @@ impl Querier {
         let misses_most = missed > FEW_HOSTS.max(running / 2);
         match fleet.own_sweep {
             Some(began) if hearing.swept_at.replace(began) < Some(began) => {
-                hearing.misses_most = misses_most && !fleet.overload.explains(began);
+                hearing.misses_most = misses_most
+                    && hearing.had_routes_since(began)
+                    && !fleet.overload.explains(began);
             }
             _ => hearing.misses_most &= misses_most,
         }
     }
 
     /// Takes an answer that lacks too much to be verified. It says something of this querier's link only
-    /// if the sweep was its own from the start, and had room and time.
+    /// if the sweep was its own from the start, and had routes, room and time.
     pub(in crate::querier) fn count_poor_answer(&mut self, now: Time, sweep: &OpenSweep) {
         let had_time = !sweep.was_interrupted() && sweep.awake_for(now) >= TUNING.long_patience;
-        if had_time && sweep.takeovers() == 0 && !self.fleet.overload.explains(sweep.started_at) {
+        let had_routes = self.takeover.hearing.had_routes_since(sweep.started_at);
+        if had_time
+            && had_routes
+            && sweep.takeovers() == 0
+            && !self.fleet.overload.explains(sweep.started_at)
+        {
             let poor = &mut self.takeover.poor_answers;
             poor.have_lasted |= *poor.first_at.get_or_insert(now) <= sweep.started_at;
             poor.in_charge_at = now;

@@ -33,7 +33,13 @@ struct Healer {
     rollout: Arc<Rollout>,
 }
 
-pub fn start(ledger: Ledger, fleet: Arc<Fleet>, overlay: Arc<Overlay>, edits: Arc<Edits>, rollout: Arc<Rollout>) {
+pub fn start(
+    ledger: Ledger,
+    fleet: Arc<Fleet>,
+    overlay: Arc<Overlay>,
+    edits: Arc<Edits>,
+    rollout: Arc<Rollout>,
+) {
     tokio::spawn(roll_call::answer(ledger.clone(), fleet.clone(), overlay.clone()));
     let healer = Healer { ledger, fleet, overlay, edits, rollout };
     tokio::spawn(async move {
@@ -58,7 +64,9 @@ impl Healer {
         let Some((mut wanted, mut pulses)) = self.plan(&registry, &[]).await? else {
             return Ok(());
         };
-        if !is_rescue(&registry, &wanted - &registry.extra_paths, &pulses) && self.edits.is_pending("paths", "")? {
+        if !is_rescue(&registry, &wanted - &registry.extra_paths, &pulses)
+            && self.edits.is_pending("paths", "")?
+        {
             return Ok(());
         }
         let down =
@@ -71,7 +79,11 @@ impl Healer {
             (wanted, pulses) = (self.plan(&registry, &Vec::from_iter(doubted)).await?)
                 .ok_or_else(|| Refusal::unavailable("some querier still reaches those relays"))?;
         }
-        let kind = if is_rescue(&registry, &wanted - &registry.extra_paths, &pulses) { RESCUE } else { "paths" };
+        let kind = if is_rescue(&registry, &wanted - &registry.extra_paths, &pulses) {
+            RESCUE
+        } else {
+            "paths"
+        };
         let subject =
             format!("from {} extra paths to {}", registry.extra_paths.len(), wanted.len());
         tracing::warn!("going {subject}");
