@@ -1,5 +1,3 @@
-use std::collections::BTreeSet;
-
 use tallyproof_registry::AgentId;
 
 use crate::{Cutoff, Rank, RankKey};
@@ -13,7 +11,8 @@ use crate::{Cutoff, Rank, RankKey};
 pub struct Sketch {
     pub key: RankKey,
     capacity: usize,
-    lowest: BTreeSet<(Rank, AgentId)>,
+    /// In order.
+    lowest: Vec<(Rank, AgentId)>,
     cutoff: Cutoff,
 }
 
@@ -30,18 +29,29 @@ impl Sketch {
     pub const NON_MATCHES: usize = 88;
 
     pub fn new(key: RankKey, capacity: usize) -> Self {
-        Self { key, capacity, lowest: BTreeSet::new(), cutoff: Cutoff::ALL }
+        Self { key, capacity, lowest: Vec::new(), cutoff: Cutoff::ALL }
     }
 
     pub fn insert(&mut self, agent: AgentId) {
+        self.admit(agent);
+    }
+
+    /// Inserts a host, and returns its rank if it is new and has got a place.
+    pub fn admit(&mut self, agent: AgentId) -> Option<Rank> {
         let rank = Rank::of(&self.key, agent);
-        if self.cutoff.covers(rank)
-            && self.lowest.insert((rank, agent))
-            && self.lowest.len() > self.capacity
-        {
-            self.lowest.pop_last();
+        self.cutoff.covers(rank).then_some(())?;
+        let at = self.lowest.binary_search(&(rank, agent)).err()?;
+        self.lowest.insert(at, (rank, agent));
+        if self.lowest.len() > self.capacity {
+            self.lowest.pop();
             self.cutoff = self.lowest.last().map_or(self.cutoff, |&(last, _)| last.into());
         }
+        (at < self.capacity).then_some(rank)
+    }
+
+    /// How many more hosts of lower rank a host of this rank would outlast. `None` if it has no place.
+    pub fn room_above(&self, rank: Rank) -> Option<usize> {
+        self.capacity.checked_sub(1 + self.lowest.partition_point(|it| it.0 < rank))
     }
 
     /// Every host that was inserted, up to this rank, is in the sketch.
@@ -50,7 +60,7 @@ impl Sketch {
     }
 
     /// In order of rank.
-    pub fn iter(&self) -> impl Iterator<Item = AgentId> {
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = AgentId> {
         self.lowest.iter().map(|&(_, agent)| agent)
     }
 }

@@ -23,6 +23,7 @@ mod replies;
 mod reports;
 mod resuming;
 mod routes;
+mod summons;
 mod survey;
 mod testimony;
 mod texts;
@@ -401,8 +402,9 @@ impl OpenSweep {
             for seat in late.iter() {
                 let agent = self.receipts.topology.host(part, seat).0;
                 for query in self.queries.iter_mut().filter(|it| !it.is_answered) {
-                    query.request_extra(now, agent);
-                    flow.testimony.request(now, seat, query.index);
+                    if query.request_extra(now, agent) {
+                        flow.testimony.request(now, seat, query.index);
+                    }
                 }
                 self.lacking.push(part);
                 self.asked_ahead += 1;

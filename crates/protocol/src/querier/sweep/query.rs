@@ -1,15 +1,15 @@
 //! One query of a sweep: its sample, and the witnesses that have come for it.
 
-use std::sync::Arc;
+use std::{iter, sync::Arc};
 
 use rand::{CryptoRng, RngExt, SeedableRng, rngs::StdRng};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use tallyproof_registry::{AgentId, Bytes};
 use tallyproof_sketch::{
-    Checked, Cutoff, Digest, Opening, Query, Sketch, Verdict, WaitedFor, Witness,
+    Checked, Cutoff, Digest, Opening, Query, Rank, Sketch, Verdict, WaitedFor, Witness,
 };
 
-use super::{Receipts, low_ranks::LowRanks, receipts::Opened, texts::Groups};
+use super::{Receipts, low_ranks::LowRanks, receipts::Opened, summons::Summons, texts::Groups};
 use crate::{
     Time,
     querier::{
@@ -46,11 +46,10 @@ pub struct OpenQuery {
     /// If its receipts have fingerprints, until it is answered.
     pub(super) groups: Option<Groups>,
     witnesses: FxHashMap<AgentId, Slot>,
-    /// The sampled hosts that are known to be among those. It is small enough to stay in the cache.
-    requested: FxHashSet<AgentId>,
+    /// For `sketch` and for `complement`.
+    of_matches: Summons,
+    of_others: Summons,
     pub last_witness: Option<(Time, AgentId)>,
-    /// The share of the samples that has been requested, unless they have changed since.
-    requested_share: Option<f64>,
     /// Whether witnesses have been requested since this query was last recorded in
     /// `EarlierMatches`. Relays see those requests, and could hide the same hosts from another
     /// query.
@@ -73,6 +72,12 @@ enum Slot {
     Closed,
     /// A witness is held, and the agent has signed a different witness too. Any more are ignored.
     Contradicted(Checked, Opening),
+}
+
+impl Slot {
+    fn is_filled(&self) -> bool {
+        !matches!(self, Self::Requested(_))
+    }
 }
 
 impl OpenQuery {
@@ -102,9 +107,9 @@ impl OpenQuery {
             low_ranks: LowRanks::default(),
             matched: 0,
             witnesses: FxHashMap::default(),
-            requested: FxHashSet::default(),
+            of_matches: Summons::default(),
+            of_others: Summons::default(),
             last_witness: None,
-            requested_share: None,
             has_shown_more: false,
             waited_for: None,
             is_answered: false,
@@ -130,63 +135,62 @@ impl OpenQuery {
 
     /// An agent speaks only for its own host, so a match that its labels rule out is a failure.
     pub fn vet(&mut self, new: &mut Opened) {
-        let impostors =
-            new.fail_matches_outside(self.index, self.request.scope.could_match[new.part]);
-        self.impostors.extend(impostors);
+        if !new.matched(self.index).is_empty() {
+            let could_match = self.request.scope.could_match[new.part];
+            self.impostors.extend(new.fail_matches_outside(self.index, could_match));
+        }
     }
 
     pub fn take_receipts(&mut self, new: &Opened) {
         let matched = new.matched(self.index);
         self.matched += matched.len() as u32;
-        for (sketch, seats) in
-            [(&mut self.sketch, matched), (&mut self.complement, new.seats - matched)]
-        {
-            let seats = self.low_ranks.candidates(sketch, new.part, seats);
-            new.agents(seats).for_each(|agent| sketch.insert(agent));
+        for (sketch, summons, seats) in [
+            (&mut self.sketch, &mut self.of_matches, matched),
+            (&mut self.complement, &mut self.of_others, new.seats - matched),
+        ] {
+            summons.heard += seats.len();
+            for agent in new.agents(self.low_ranks.candidates(sketch, new.part, seats)) {
+                summons.offer(sketch, agent, || {
+                    self.witnesses.get(&agent).is_some_and(Slot::is_filled)
+                });
+            }
         }
         if let Some(groups) = &mut self.groups {
             let all = new.fingerprints(self.index, groups.named.slot);
             all.for_each(|(place, fingerprint)| groups.take_match(place, fingerprint));
         }
-        self.requested_share = None;
     }
 
-    /// The hosts to request witnesses from, now that this share of the fleet has been heard. As
-    /// large a share of each sample, counting from its lowest rank, will probably stay in it.
+    /// The hosts to request witnesses from, now that this share of the fleet has been heard.
     pub fn request_due(&mut self, now: Time, share: f64) -> Vec<AgentId> {
-        if self.requested_share.replace(share) == Some(share) {
-            return Vec::new();
-        }
-        let likely = |capacity: usize| (capacity as f64 * share * 1.05).ceil() as usize;
-        let matches = self.sketch.iter().take(likely(Sketch::MATCHES));
-        let due = matches.chain(self.complement.iter().take(likely(Sketch::NON_MATCHES)));
-        let new = Vec::from_iter(
-            due.filter(|&it| self.requested.insert(it) && !self.witnesses.contains_key(&it)),
-        );
+        let matches = iter::from_fn(|| self.of_matches.next_due(&self.sketch, share));
+        let others = iter::from_fn(|| self.of_others.next_due(&self.complement, share));
+        let new =
+            Vec::from_iter(matches.chain(others).filter(|it| !self.witnesses.contains_key(it)));
         self.witnesses.extend(new.iter().map(|&agent| (agent, Slot::Requested(now))));
         self.has_shown_more |= !new.is_empty();
         new
     }
 
-    /// Expects a witness of a host that is in neither sample, or not yet.
-    pub fn request_extra(&mut self, now: Time, agent: AgentId) {
-        self.witnesses.insert(agent, Slot::Requested(now));
+    /// Expects a witness of a host that is in neither sample, or not yet. Returns false if it has come.
+    pub fn request_extra(&mut self, now: Time, agent: AgentId) -> bool {
+        !self.witnesses.entry(agent).or_insert(Slot::Requested(now)).is_filled()
     }
 
     /// Whether the matches' witnesses that are still to come are few, or all given up.
     pub fn has_enough_matches(&self, is_given_up: impl Fn(AgentId) -> bool) -> bool {
-        let lacking = self.unsigned();
-        lacking.len() <= self.stragglers() || lacking.into_iter().all(is_given_up)
+        let mut lacking = self.of_matches.unsigned();
+        lacking.len() <= self.stragglers() || lacking.all(is_given_up)
     }
 
     /// Whether an answer would be `suspect` for lack of several witnesses.
     pub fn lacks_many_witnesses(&self) -> bool {
-        self.unsigned().len() > (self.sketch.iter().count() / 10).max(2)
+        self.of_matches.unsigned().len() > (self.sketch.iter().len() / 10).max(2)
     }
 
     /// The sampled matches whose witnesses have yet to come.
     pub fn unsigned(&self) -> Vec<AgentId> {
-        self.sketch.iter().filter(|&it| !self.has_answered(it)).collect()
+        self.of_matches.unsigned().collect()
     }
 
     /// Whether chance chose this host to testify. Stolen agents can all claim to be among a few matches.
@@ -196,9 +200,8 @@ impl OpenQuery {
 
     /// Whether few of the non-matches' witnesses are still worth waiting for.
     pub fn has_enough_others(&self, is_given_up: impl Fn(AgentId) -> bool) -> bool {
-        let coming =
-            self.complement.iter().filter(|&it| !self.has_answered(it) && !is_given_up(it));
-        coming.count() <= self.complement.iter().count() / NON_MATCHES_PER_STRAGGLER
+        let mut coming = self.of_others.unsigned().filter(|&it| !is_given_up(it));
+        coming.nth(self.complement.iter().len() / NON_MATCHES_PER_STRAGGLER).is_none()
     }
 
     /// How many matches' witnesses need not be waited for.
@@ -219,10 +222,6 @@ impl OpenQuery {
 
     pub fn was_requested(&self, agent: AgentId) -> bool {
         self.witnesses.contains_key(&agent)
-    }
-
-    fn has_answered(&self, agent: AgentId) -> bool {
-        self.witnesses.get(&agent).is_some_and(|slot| !matches!(slot, Slot::Requested(_)))
     }
 
     /// Whether to check a witness's signature. An unrequested witness must be forged, so it is
@@ -254,6 +253,9 @@ impl OpenQuery {
             _ => return None,
         };
         self.witnesses.insert(witness.agent, slot);
+        let rank = Rank::of(&self.sketch.key, witness.agent);
+        self.of_matches.strike_off(rank, witness.agent);
+        self.of_others.strike_off(rank, witness.agent);
         requested_at
     }
 
@@ -271,7 +273,7 @@ impl OpenQuery {
         };
         let sampled = self.sketch.iter().chain(self.complement.iter());
         let witnesses = sampled.filter_map(|agent| self.witness(agent, receipts)).collect();
-        let lacking = Vec::from_iter(self.sketch.iter().filter(|&it| !self.has_answered(it)));
+        let lacking = self.unsigned();
         let are_few = lacking.len() <= self.stragglers() || !is_complete;
         let not_awaited =
             lacking.into_iter().filter(|&it| are_few || !self.was_requested(it)).collect();
