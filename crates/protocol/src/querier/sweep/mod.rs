@@ -38,7 +38,7 @@ use std::{
 
 use rand::{CryptoRng, RngExt};
 use tallyproof_registry::{AgentId, RelayId, StoreId};
-use tallyproof_sketch::{HostCounts, Serial};
+use tallyproof_sketch::{HostCounts, QueryMask, Serial};
 
 use self::{
     direct::Direct,
@@ -63,12 +63,7 @@ pub use self::{
     timeline::Timeline,
 };
 use super::{
-    Topology,
-    fleet_state::FleetState,
-    late::Listener,
-    overload::Stage,
-    pace::{MODEST_WIDTH, Size},
-    queue::Request,
+    Topology, fleet_state::FleetState, late::Listener, overload::Stage, pace::Size, queue::Request,
 };
 use crate::{
     Outbox, Time,
@@ -82,10 +77,6 @@ const TICK: Duration = Duration::from_millis(8);
 /// Each tick goes through every flow and query. So a sweep's are longer by one [`TICK`] for every so many
 /// parts, and by up to two more with many queries.
 const PARTS_PER_TICK: usize = 5000;
-
-/// A sweep of more than [`MODEST_WIDTH`] queries chooses witnesses only this often, so that a part's
-/// share more orders and reports.
-const WIDE_REQUESTS_EVERY: Duration = Duration::from_millis(32);
 
 /// A sweep asks this many very slow hosts for their witnesses ahead of their receipts, at most.
 const MAX_ASKED_AHEAD: usize = 128;
@@ -141,7 +132,8 @@ pub struct OpenSweep {
     tick_at: Time,
     /// As of this tick, for those who follow its progress.
     pub counts: OnceLock<HostCounts>,
-    requests_at: Time,
+    /// The open queries that wait for no more receipts.
+    pressing: QueryMask,
     /// Whether the fleet's state has been told who was heard.
     pub is_accounted: bool,
     /// The most queries that have been open at once while this sweep had any, its own included.
@@ -269,7 +261,7 @@ impl OpenSweep {
             tick,
             tick_at: now,
             counts: OnceLock::new(),
-            requests_at: now,
+            pressing: QueryMask::default(),
             is_accounted: false,
             company: 0,
             is_spoiled: false,
@@ -320,10 +312,7 @@ impl OpenSweep {
             let doubts_fleet = self.receipts.may_lack_a_fifth();
             self.queries.iter_mut().for_each(|it| it.doubts_fleet = doubts_fleet);
         }
-        if self.requests_at <= now || self.queries.len() <= MODEST_WIDTH {
-            self.requests_at = now + WIDE_REQUESTS_EVERY;
-            self.request_witnesses(now);
-        }
+        self.request_witnesses(now);
         self.ask_ahead(now);
         let mut lacking = std::mem::take(&mut self.lacking);
         // A fleet that is overloaded is spared all that no answer needs.
@@ -373,18 +362,13 @@ impl OpenSweep {
         });
         let coming: usize = flows.map(|it| it.expected.len()).sum();
         let share = self.heard as f64 / (self.heard + coming).max(1) as f64;
-        let shares = Vec::from_iter(self.queries.iter().map(|query| {
-            if !query.is_answered && self.wait_for_receipts(now, query).is_some() {
-                share
-            } else {
-                1.0
-            }
-        }));
-        let due = self
-            .queries
-            .iter_mut()
-            .filter(|it| !it.is_answered)
-            .map(|query| (query.index, query.request_due(now, shares[query.index])));
+        let open = self.queries.iter().filter(|it| !it.is_answered);
+        let pressing = open.filter(|it| self.wait_for_receipts(now, it).is_none());
+        self.pressing = pressing.map(|it| it.index as u8).collect();
+        let due = self.queries.iter_mut().filter(|it| !it.is_answered).map(|query| {
+            let share = if self.pressing.contains(query.index as u8) { 1.0 } else { share };
+            (query.index, query.request_due(now, share))
+        });
         for (query, agents) in due {
             for agent in agents {
                 let place = self.receipts.topology.place(agent).expect("only members are heard");
@@ -416,7 +400,8 @@ impl OpenSweep {
             for seat in late.iter() {
                 let agent = self.receipts.topology.host(part, seat).0;
                 for query in self.queries.iter_mut().filter(|it| !it.is_answered) {
-                    if query.request_extra(now, agent) {
+                    if !query.was_requested(agent) {
+                        query.request_extra(now, agent);
                         flow.testimony.request(now, seat, query.index);
                     }
                 }

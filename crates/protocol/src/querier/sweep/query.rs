@@ -172,9 +172,9 @@ impl OpenQuery {
         new
     }
 
-    /// Expects a witness of a host that is in neither sample, or not yet. Returns false if it has come.
-    pub fn request_extra(&mut self, now: Time, agent: AgentId) -> bool {
-        !self.witnesses.entry(agent).or_insert(Slot::Requested(now)).is_filled()
+    /// Expects a witness of a host that is in neither sample, or not yet.
+    pub fn request_extra(&mut self, now: Time, agent: AgentId) {
+        self.witnesses.entry(agent).or_insert(Slot::Requested(now));
     }
 
     /// Whether the matches' witnesses that are still to come are few, or all given up.

@@ -13,8 +13,11 @@ pub const CHECKED_HOSTS: usize = 3;
 pub struct Testimony {
     /// By seat, a bit for each query in which the host has yet to testify.
     pub owed: BTreeMap<u8, QueryMask>,
-    /// Whether some of them are in no order yet.
+    /// Since when it has owed any.
+    pub owing_since: Time,
+    /// Whether some of them are in no order yet, and since when.
     pub has_new: bool,
+    pub new_since: Time,
     /// The first few seats whose witnesses have come, each with the query. Every working route can
     /// therefore bring them.
     pub testified: BTreeMap<u8, u8>,
@@ -27,12 +30,19 @@ pub struct Testimony {
     pub requested_at: Time,
     pub news_at: Time,
     pub orders: Retry,
-    /// How many of those had nothing new.
+    /// How many of those had nothing new and went to every relay, and how many to the primary alone.
     pub repeats: u8,
+    pub reminders: u8,
 }
 
 impl Testimony {
     pub fn request(&mut self, now: Time, seat: u8, query: usize) {
+        if self.owed.is_empty() {
+            self.owing_since = now;
+        }
+        if !self.has_new {
+            self.new_since = now;
+        }
         self.owed.entry(seat).or_default().insert(query as u8);
         (self.requested_at, self.has_new) = (now, true);
     }
@@ -47,8 +57,15 @@ impl Testimony {
 
     /// Takes a witness that has come some other way, and so says nothing of the relays.
     pub fn strike_off(&mut self, seat: u8, query: usize) {
-        self.owed.entry(seat).and_modify(|queries| queries.remove(query as u8));
-        self.owed.retain(|_, queries| !queries.is_empty());
+        let Some(queries) = self.owed.get_mut(&seat) else { return };
+        queries.remove(query as u8);
+        if queries.is_empty() {
+            self.owed.remove(&seat);
+        }
+    }
+
+    pub fn owes_any(&self, queries: QueryMask) -> bool {
+        !queries.is_empty() && self.owed.values().any(|&it| !(it & queries).is_empty())
     }
 
     pub fn seats(&self) -> Seats {

@@ -1,5 +1,7 @@
 //! When a flow orders the witnesses that it owes, and from which relays.
 
+use std::time::Duration;
+
 use rand::{Rng, seq::IteratorRandom};
 use tallyproof_sketch::QueryMask;
 
@@ -10,12 +12,30 @@ use super::{
 };
 use crate::{
     Time,
-    querier::{fleet_state::FleetState, pace::MODEST_WIDTH},
+    querier::fleet_state::FleetState,
     tuning::TUNING,
     wire::{Route, Task, Turn, Work, split_requests},
 };
 
+/// How long after they are due a primary still has its witnesses to itself. That sits out most outages
+/// and slow hosts, which no other relay could get round either.
+const PRIMARY_ALONE_FOR: Duration = Duration::from_millis(460);
+
 impl OpenSweep {
+    /// Whether the part's witnesses are left to its primary, and gathered into few orders. They are while
+    /// it works, and all their queries are still waiting for receipts anyway.
+    fn is_unhurried(&self, now: Time, part: usize, fleet: &FleetState) -> bool {
+        let Flow { testimony, outlook, carriers, .. } = &self.flows[part];
+        let leads_to_it = |route| carriers.is_working_primary(route) && fleet.is_open(route);
+        self.queries.len() > 1
+            && testimony.repeats == 0
+            && !outlook.is_far
+            && now < testimony.owing_since + outlook.trip + PRIMARY_ALONE_FOR
+            && !testimony.owes_any(self.pressing)
+            && !testimony.asked_ahead.iter().any(|it| testimony.owed.contains_key(&it))
+            && self.receipts.topology.routes(part).iter().any(leads_to_it)
+    }
+
     /// Whether some open route has brought no witness, though others have. It is then asked for a few
     /// of those. Whatever the loss, a relay that never brings one is dead or dropping.
     fn can_check(&self, part: usize, fleet: &FleetState) -> bool {
@@ -67,6 +87,16 @@ impl OpenSweep {
             .then_some(())?;
         Some(match testimony.orders.tries {
             _ if self.awaits_copy(now, flow) => Time::NEVER,
+            tries if self.is_unhurried(now, part, fleet) => {
+                let after = |time: Time| time + TUNING.longest_pause;
+                match testimony.has_new {
+                    true if flow.lacks_bulk() => after(testimony.new_since),
+                    true if tries == 0 => now,
+                    true => after(testimony.orders.sent_at),
+                    false => (self.repeat_at(flow, &testimony.orders) + TUNING.queueing)
+                        .max(after(testimony.orders.sent_at.max(testimony.news_at))),
+                }
+            }
             0 => now,
             _ if testimony.has_new
                 && flow.expected.is_empty()
@@ -75,10 +105,6 @@ impl OpenSweep {
                 now
             }
             _ if testimony.has_new => testimony.orders.sent_at + TUNING.shortest_pause,
-            // A first repeat brings in every relay, which is too costly for witnesses that are only queued.
-            _ if testimony.repeats == 0 && self.queries.len() > MODEST_WIDTH => {
-                self.repeat_at(flow, &testimony.orders).max(testimony.news_at) + TUNING.queueing
-            }
             // Each repeat has every report sent again, so it waits while many keep coming.
             _ if testimony.owed.len() > TUNING.few_hosts => self
                 .repeat_at(flow, &testimony.orders)
@@ -92,17 +118,20 @@ impl OpenSweep {
     /// All are asked for those that are late or far away, or that a lone query needs.
     pub(super) fn order_witnesses(&mut self, now: Time, part: usize, fleet: &FleetState) {
         let can_check = self.can_check(part, fleet);
+        let is_unhurried = self.is_unhurried(now, part, fleet);
         let (topology, flow) = (&*self.receipts.topology, &mut self.flows[part]);
         let stand_in = flow
             .sole_bringer(now)
             .filter(|&it| flow.carriers.primary.is_some_and(|primary| primary != it));
         let testimony = &mut flow.testimony;
-        let (round, is_repeat) = (testimony.orders.tries, !std::mem::take(&mut testimony.has_new));
-        if is_repeat {
-            testimony.repeats = testimony.repeats.saturating_add(1);
-            testimony.orders.repeat(now)
+        let (round, is_new) = (testimony.orders.tries, std::mem::take(&mut testimony.has_new));
+        let is_repeat = !is_new && !is_unhurried;
+        if is_new {
+            testimony.orders.begin(now);
         } else {
-            testimony.orders.begin(now)
+            let count = if is_repeat { &mut testimony.repeats } else { &mut testimony.reminders };
+            *count = count.saturating_add(1);
+            testimony.orders.repeat(now);
         }
         // Hosts that are asked ahead have no time for a second trip.
         let is_ahead = !is_repeat && !(testimony.seats() & testimony.asked_ahead).is_empty();
@@ -124,7 +153,9 @@ impl OpenSweep {
         let checked = checked.map(|(&seat, &query)| (seat, QueryMask::only(query)));
         let with_checks = Vec::from_iter(owed.chain(checked).map(request));
         let owed = &with_checks[..testimony.owed.len()];
-        let turn = self.signed.sweep.serial.number as usize + usize::from(round);
+        // A relay reports over every route that has brought it an order, so only a reminder takes another.
+        let turn = if is_divided { testimony.reminders } else { round };
+        let turn = self.signed.sweep.serial.number as usize + usize::from(turn);
         let relays = routes(fleet, topology, part, turn, is_repeat);
         // A relay takes no turns with others that have brought nothing in a whole repeat.
         let mut proven = relays.iter().filter(|it| !it.iter().all(|route| is_unproven(route)));
