@@ -11,9 +11,10 @@ use tallyproof_ledger::Ledger;
 use tokio::task::JoinHandle;
 
 use super::sight;
-use super::stored::{Stored, read, read_all};
+use super::stored::{DEFINITIONS, Definition, Stored, read};
 use super::webhook::{self, Particulars, Webhooks};
 use crate::deadlines::ledger_deadline;
+use crate::tables;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
@@ -24,9 +25,12 @@ pub async fn run(ledger: Ledger, webhooks: Arc<Webhooks>) {
     looks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Skip);
     loop {
         let now = looks.tick().await.into_std();
-        let all = ledger.is_leader().then(|| read_all(&ledger).ok()).flatten();
+        let all = ledger
+            .is_leader()
+            .then(|| tables::all::<Definition>(&ledger, DEFINITIONS).ok())
+            .flatten();
         let mut earlier = std::mem::take(&mut calls);
-        for Stored { definition, .. } in all.unwrap_or_default() {
+        for definition in all.unwrap_or_default() {
             let Some(every_s) = definition.heartbeat_s else { continue };
             let last = earlier.remove(&definition.name).filter(|(at, call)| {
                 now < *at + Duration::from_secs(every_s.into()) || !call.is_finished()

@@ -10,6 +10,7 @@ pub mod delivery;
 pub mod destination;
 mod draft;
 pub mod event_log;
+mod group;
 mod heard;
 pub mod heartbeat;
 #[cfg(test)]
@@ -120,7 +121,7 @@ pub async fn set(
         let change = tables::audited(&by.name, "monitor.set", &subject);
         let definition = Definition::new(name, &new, by, old.map(|old| &old.definition));
         let mut change = change.put(DEFINITIONS, name, tables::encode(&definition));
-        let Some(old) = old else { return owners::take_place(ledger, by, change) };
+        let Some(old) = old else { return owners::take_place(ledger, by, &definition, change) };
         let mut state = old.state.clone();
         // A `firing` that is still pending goes to the new webhook anyway.
         let is_moved = new.webhook.is_some() && definition.url() != old.definition.url();

@@ -1,20 +1,19 @@
 //! Who may change a monitor, and how many each owner may have.
 
+use std::collections::{HashMap, HashSet};
+
+use rand::seq::IteratorRandom;
 use tallyproof_api::monitor::NewMonitor;
 use tallyproof_api::token::{Role, Token};
-use tallyproof_ledger::{Change, Ledger, Table};
+use tallyproof_ledger::{Change, Ledger, Scan};
 
 use super::stored::{DEFINITIONS, Definition};
 use crate::access::sign_on;
 use crate::access::tokens::TokenStore;
 use crate::refusal::Refusal;
-use crate::tables;
+use crate::tables::{self, MONITOR_QUOTA};
 
-/// One row, which every new monitor expects and replaces, so that racing requests cannot each take
-/// the last place.
-const NEWEST: (Table, &str) = (tables::MONITOR_QUOTA, "newest");
-
-const MAX_MONITORS: usize = 200;
+const MAX_MONITORS: usize = 3000;
 /// The last places, which only admins can fill.
 const KEPT_FOR_ADMINS: usize = 50;
 const MAX_PER_ANALYST: usize = 20;
@@ -59,13 +58,35 @@ pub fn check_owner(by: &Token, monitor: &Definition) -> Result<(), Refusal> {
     }
 }
 
-/// Makes `change` take a place for one more monitor, if there is one for `by`.
-pub fn take_place(ledger: &Ledger, by: &Token, change: Change) -> Result<Change, Refusal> {
-    let (table, key) = NEWEST;
-    let newest = ledger.get(table, key)?.map(|row| row.revision);
+/// Makes `change` take a place for the `new` monitor, if there is one for `by`.
+pub fn take_place(
+    ledger: &Ledger,
+    by: &Token,
+    new: &Definition,
+    change: Change,
+) -> Result<Change, Refusal> {
+    // In this order, a monitor that is being made cannot leave its place looking free at its new revision.
+    let rows = ledger.scan(MONITOR_QUOTA, Scan::default())?;
+    let places = HashMap::<_, _>::from_iter(rows.iter().map(|it| (&*it.key, it)));
     let all: Vec<Definition> = tables::all(ledger, DEFINITIONS)?;
-    let (total, own) = (all.len(), all.iter().filter(|it| by.is(it.owner())).count());
-    let is_admin = by.role == Role::Admin;
+    let everyones = HashSet::from_iter(all.iter().map(|it| it.id.as_bytes()));
+    let owned = all.iter().filter(|it| by.is(it.owner()));
+    let its_own = HashSet::from_iter(owned.map(|it| it.id.as_bytes()));
+    // Places are numbered rows that name their monitors. Racing requests each expect one of the first
+    // `left` that are free. So they seldom meet, and no more than that many succeed.
+    let take = |change: Change, pool: &str, holders: &HashSet<&[u8]>, limit: usize| {
+        let is_free =
+            |key: &String| places.get(&**key).is_none_or(|it| !holders.contains(&*it.value));
+        let free = (0..).map(|number| format!("{pool}/{number}")).filter(is_free);
+        let key = free.take(limit - holders.len()).choose(&mut rand::rng()).expect("one is left");
+        let revision = places.get(&*key).map(|it| it.revision);
+        change.expect(MONITOR_QUOTA, &key, revision).put(
+            MONITOR_QUOTA,
+            &key,
+            new.id.clone().into_bytes(),
+        )
+    };
+    let (total, own, is_admin) = (all.len(), its_own.len(), by.role == Role::Admin);
     let problem = if total >= MAX_MONITORS {
         format!("there are {total} monitors: delete some")
     } else if !is_admin && own >= MAX_PER_ANALYST {
@@ -75,8 +96,11 @@ pub fn take_place(ledger: &Ledger, by: &Token, change: Change) -> Result<Change,
         )
     } else if !is_admin && total >= MAX_MONITORS - KEPT_FOR_ADMINS {
         format!("there are {total} monitors, and the other places are kept for admins: delete some")
+    } else if is_admin {
+        return Ok(take(change, "all", &everyones, MAX_MONITORS));
     } else {
-        return Ok(change.expect(table, key, newest).put(table, key, Vec::new()));
+        let change = take(change, "all", &everyones, MAX_MONITORS - KEPT_FOR_ADMINS);
+        return Ok(take(change, &format!("of/{}", by.name), &its_own, MAX_PER_ANALYST));
     };
     Err(Refusal::conflict(problem))
 }

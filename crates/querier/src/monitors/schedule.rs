@@ -8,13 +8,14 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use jiff::Timestamp;
 use tallyproof_api::monitor::{Check, Health};
-use tallyproof_ledger::{Changed, Ledger, Revision};
+use tallyproof_ledger::{Changed, Ledger};
 use tallyproof_protocol::{Prompt, Querier};
 use tallyproof_sketch::{AgentSet, Answer, AskOptions, Evidence, Query, Serial};
 use tokio::sync::broadcast::Receiver;
 use tokio::task::JoinSet;
 
 use super::draft::Draft;
+use super::group::{Share, group_of};
 use super::heard::Heard;
 use super::late::{News, RecentChecks, Recorded};
 use super::memory::{Findings, Memory, Sighting};
@@ -36,10 +37,6 @@ use crate::deadlines::REPLY_WITHIN;
 use crate::fleet::registry::Fleet;
 use crate::overlay::Asker;
 use crate::refusal::Refusal;
-
-/// Well under what a sweep carries, so that analysts' questions can still join it.
-const MAX_TOGETHER: usize = 12;
-const MAX_BYTES_TOGETHER: usize = 600;
 
 const ASKER: &str = "monitor:";
 
@@ -68,14 +65,9 @@ struct Progress {
     /// The latest spell of trouble, and when it was noticed.
     trouble: Option<(u32, Timestamp)>,
     recent: RecentChecks,
+    share: Share,
     /// For each monitor, the number of the last check whose late verdicts this sweeper hears.
     followed: HashMap<String, u64>,
-}
-
-#[derive(Default)]
-struct Owner {
-    last_checked: Option<Revision>,
-    turns: usize,
 }
 
 impl Progress {
@@ -93,7 +85,7 @@ impl Progress {
     }
 
     fn next_group(&self, all: Vec<Stored>, now: Timestamp) -> Vec<Stored> {
-        group_of(all, |it| it.is_due(now) || self.has_lost_track(it))
+        group_of(all, self.share, |it| it.is_due(now) || self.has_lost_track(it))
     }
 
     /// The next group, if it has a watchful monitor that passed before `trouble`. Those count as due.
@@ -102,7 +94,8 @@ impl Progress {
         let is_outdated = |it: &Stored| {
             is_watchful(it) && it.state.last_check.as_ref().is_some_and(|it| it.at < trouble)
         };
-        let group = group_of(all, |it| is_idle(it) && (is_outdated(it) || it.is_due(now)));
+        let group =
+            group_of(all, self.share, |it| is_idle(it) && (is_outdated(it) || it.is_due(now)));
         if group.iter().any(is_outdated) { group } else { Vec::new() }
     }
 }
@@ -125,9 +118,10 @@ impl Schedule {
             self.take_late_verdicts(&mut late).await;
             let now = Timestamp::now();
             let all = self.monitors().await;
-            self.progress()
-                .followed
-                .retain(|name, _| all.iter().any(|it| it.definition.name == *name));
+            let names = HashSet::<_>::from_iter(all.iter().map(|it| &it.definition.name));
+            self.progress().followed.retain(|name, _| names.contains(name));
+            let capacity = self.standing.overlay.read(Querier::capacity).await;
+            self.progress().share = capacity.map(Share::from).unwrap_or_default();
             let is_watching = all.iter().any(is_watchful);
             let due = self.progress().next_group(all, now);
             if due.is_empty() {
@@ -147,7 +141,10 @@ impl Schedule {
     /// None unless this querier is the sweeper, and has caught up.
     async fn monitors(&self) -> Vec<Stored> {
         match self.standing.overlay.role.is_mine() && self.fleet.caught_up().await.is_ok() {
-            true => read_all(&self.ledger).unwrap_or_default(),
+            true => {
+                let ledger = self.ledger.clone();
+                run_blocking(move || read_all(&ledger).unwrap_or_default()).await
+            }
             false => Vec::new(),
         }
     }
@@ -410,33 +407,6 @@ fn is_watchful(Stored { definition, state, .. }: &Stored) -> bool {
         && Duration::from_secs(definition.every_s.into()) < REPLY_WITHIN
 }
 
-/// Owners take turns, so that one's many monitors cannot hold up another's few. Ledger revisions
-/// order the last checks without depending on any clock.
-fn group_of(mut monitors: Vec<Stored>, is_wanted: impl Fn(&Stored) -> bool) -> Vec<Stored> {
-    let mut owners: HashMap<String, Owner> = HashMap::new();
-    for monitor in &monitors {
-        let owner = owners.entry(monitor.definition.owner().into()).or_default();
-        owner.last_checked = owner.last_checked.max(monitor.state_revision);
-    }
-    monitors.retain(is_wanted);
-    monitors.sort_by_key(|monitor| monitor.state_revision.unwrap_or(monitor.revision));
-    let with_turn = |monitor: Stored| {
-        let owner = owners.get_mut(monitor.definition.owner()).expect("every owner was listed");
-        owner.turns += 1;
-        ((owner.turns, owner.last_checked), monitor)
-    };
-    let mut queue: Vec<_> = monitors.into_iter().map(with_turn).collect();
-    queue.sort_by_key(|&(turn, _)| turn);
-    let mut monitors: Vec<_> = queue.into_iter().map(|(_, monitor)| monitor).collect();
-    let sizes = monitors.iter().scan(0, |bytes, monitor| {
-        *bytes += monitor.definition.expression.len();
-        Some(*bytes)
-    });
-    let fitting = sizes.take_while(|&bytes| bytes <= MAX_BYTES_TOGETHER).count();
-    monitors.truncate(fitting.clamp(1, MAX_TOGETHER));
-    monitors
-}
-
 /// Whether two answers' evidence is from sweeps that one querier began in this order.
 fn are_in_turn(evidence: [Bytes; 2]) -> bool {
     let sweep = |json: Bytes| -> Option<Serial> {
@@ -465,8 +435,11 @@ fn request(asker: String, monitor: &Definition) -> pipeline::Request {
 mod tests {
     use serde_json::json;
 
+    use super::super::group::PLAIN_BYTES;
     use super::*;
     use tallyproof_api::token::{Role, Token};
+    use tallyproof_ledger::Revision;
+    use tallyproof_protocol::{Capacity, wire::Form};
     use tallyproof_sketch::Status;
 
     fn due(owner: &str, expression: &str, checked: Revision) -> Stored {
@@ -518,17 +491,29 @@ mod tests {
     fn an_early_group_passes_over_no_monitor_whose_turn_it_is() {
         let mut all = vec![checked("passed", 2, Status::Verified), due("ann", "true", 1)];
         assert_eq!(early_names(&mut Progress::default(), &all, 1), ["m", "passed"]);
-        all.push(due("bob", &"x".repeat(MAX_BYTES_TOGETHER), 2));
+        all.push(due("bob", &"x".repeat(PLAIN_BYTES), 2));
         assert!(early_names(&mut Progress::default(), &all, 1).is_empty());
     }
 
     #[test]
     fn one_owners_backlog_does_not_hold_up_anothers_monitor() {
-        for expression in ["true".into(), "x".repeat(MAX_BYTES_TOGETHER)] {
+        for expression in ["true".into(), "x".repeat(PLAIN_BYTES)] {
             let backlog = (10..29).chain([31]).map(|checked| due("ann", &expression, checked));
             let all = backlog.chain([due("bob", "true", 30)]).collect();
             let group = Progress::default().next_group(all, Timestamp::UNIX_EPOCH);
             assert_eq!(group[0].definition.owner(), "bob");
         }
+    }
+
+    #[test]
+    fn a_group_is_as_large_as_the_periods_need_but_leaves_analysts_half_of_a_sweep() {
+        let size = |monitors: u64, queries| {
+            let mut all = Vec::from_iter((0..monitors).map(|it| due("ann", "patch == '7.2'", it)));
+            all.iter_mut().for_each(|it| it.definition.every_s = 180);
+            let share = Capacity { form: Form::Paged, queries }.into();
+            Progress { share, ..Progress::default() }.next_group(all, Timestamp::UNIX_EPOCH).len()
+        };
+        assert_eq!([size(50, 255), size(500, 255), size(3000, 255)], [12, 22, 127]);
+        assert_eq!([size(3000, 50), size(3000, 1)], [25, 12]);
     }
 }
