@@ -23,9 +23,9 @@ pub mod wire;
 pub use agent::{Agent, Leave, MissingKeys, Silent, Subnet, SweepCache, crowd_delay, open_lists};
 pub use node::{Datagram, MAX_DATAGRAM_BYTES, Node, Outbox, Time};
 pub use querier::{
-    Asked, Claim, Collected, Copies, Cores, EarlierMatches, Event, FlowHealth, Health, LATE_WITHIN,
-    LastHeard, Late, Load, Overloaded, Pace, PathChanges, PathState, Progress, Querier, Reach,
-    Scope, Scoping, Terms, Ticket, Timeline, TooCostly, Topology,
+    Asked, Capacity, Claim, Collected, Copies, Cores, EarlierMatches, Event, FlowHealth, Health,
+    LATE_WITHIN, LastHeard, Late, Load, Overloaded, Pace, PathChanges, PathState, Progress,
+    Querier, Reach, Scope, Scoping, Terms, Ticket, Timeline, TooCostly, Topology,
 };
 pub use relay::{Contact, Relay};
 pub use replay_window::is_same_run;

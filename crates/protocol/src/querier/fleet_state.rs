@@ -84,6 +84,7 @@ pub struct FleetState {
     unknown: Learned,
     pub limits: Limits,
     pub overload: Overload,
+    pub form: crate::wire::Form,
     pub droppers: Droppers,
     pub changed_paths: ChangedPaths,
     pub forgers: Forgers,

@@ -52,7 +52,7 @@ pub use self::{
     pace::Pace,
     paths::PathState,
     progress::Progress,
-    queue::Ticket,
+    queue::{Capacity, Ticket},
     scope::{Scope, Scoping, TooCostly},
     sweep::Timeline,
     takeover::{Claim, Copies, Reach},
@@ -188,7 +188,7 @@ impl Querier {
         question: (Prompt, Scope),
         budget: Duration,
     ) -> Result<Ticket, Overloaded> {
-        (self.room(now) > 0).then_some(()).ok_or(Overloaded)?;
+        (self.room_for(now, &question.0) > 0).then_some(()).ok_or(Overloaded)?;
         self.enqueue((now, unix_ms), question, budget, Queue::push)
     }
 

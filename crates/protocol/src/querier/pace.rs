@@ -4,15 +4,16 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tallyproof_sketch::Verdicts;
 
-use crate::{Time, timing::Limit, tuning::TUNING};
+use crate::{Time, timing::Limit, tuning::TUNING, wire::Form};
 
 /// A longer spread would leave the last flows too little of a question's time.
 const LONGEST_SPREAD: Duration = Duration::from_millis(900);
 
 /// A further query costs mostly its witnesses, which are about as much work as this many hosts.
 const QUERY_COST: usize = 16_000;
+
+const WIDEST: usize = Form::Paged.max_queries();
 
 /// So few queries are not taken for the cause of any lateness until an answer is spoiled.
 pub const MODEST_WIDTH: usize = 16;
@@ -44,7 +45,7 @@ pub struct Size {
 
 impl Default for Limits {
     fn default() -> Self {
-        let (rate, most) = (TUNING.hosts_per_s, Verdicts::MAX_QUERIES as f64);
+        let (rate, most) = (TUNING.hosts_per_s, WIDEST as f64);
         Self {
             hosts_per_s: Limit::new(rate, rate / 60.0..=rate * 5.0),
             width: Limit::new(most, 1.0..=most),
@@ -104,7 +105,7 @@ impl Limits {
     /// sweep costs them again, however few its queries.
     pub fn follow_witnesses(&mut self, now: Time, size: Size, lag: Duration, is_calm: bool) {
         let lag = if size.queries > MODEST_WIDTH { lag } else { Duration::ZERO };
-        let used = if is_calm && lag.is_zero() { Verdicts::MAX_QUERIES } else { size.queries };
+        let used = if is_calm && lag.is_zero() { WIDEST } else { size.queries };
         self.follow_width(now, size, used, lag);
     }
 

@@ -12,7 +12,7 @@ use super::{
     Querier,
     overload::{Extent, Stage},
     pace::{MODEST_WIDTH, Pace},
-    queue::{Request, Ticket},
+    queue::{Capacity, Request, Ticket},
     scope::Scope,
     sweep::{Busy, OpenSweep},
 };
@@ -45,7 +45,7 @@ impl Querier {
 
     /// How long the next sweep will keep the fleet busy.
     pub(super) fn sweep_time(&self) -> Duration {
-        let queries = self.queue.len().min(self.fleet.limits.width());
+        let queries = self.queue.len().min(self.capacity().queries);
         self.fleet.limits.spread(self.topology.hosts.len(), queries) + self.fleet.limits.busy_for
     }
 
@@ -58,17 +58,20 @@ impl Querier {
         self.fleet.limits.set_pace(pace);
     }
 
-    /// About how many more questions could be started in time.
-    pub fn room(&self, now: Time) -> usize {
-        self.queue.room(self.sweeps_in_time(now), self.fleet.limits.width())
+    /// What the next sweep may carry.
+    pub fn capacity(&self) -> Capacity {
+        let form = self.fleet.form;
+        Capacity { form, queries: self.fleet.limits.width().min(form.max_queries()) }
+    }
+
+    /// About how many more questions like this one could be started in time.
+    pub(super) fn room_for(&self, now: Time, prompt: &Prompt) -> usize {
+        self.queue.room_for(prompt, self.sweeps_in_time(now), self.capacity())
     }
 
     /// Whether an asker with `held` questions in flight may add this one.
     pub fn is_fair_share(&self, now: Time, held: usize, prompt: &Prompt) -> bool {
-        is_fair_share(
-            held,
-            self.queue.room_for(prompt, self.sweeps_in_time(now), self.fleet.limits.width()),
-        )
+        is_fair_share(held, self.room_for(now, prompt))
     }
 
     /// The questions that have yet to start.
@@ -123,9 +126,11 @@ impl Querier {
             return Some(wanted.max(tried_at));
         }
         // On a quiet fleet, a question should not wait for the one before it.
+        let is_light =
+            limits.is_light(self.topology.hosts.len(), last.queries.len().max(self.queue.len()));
+        let is_quick = limits.busy_for < last.median_trip + TUNING.short_patience;
         let is_quiet = busy.next().is_none()
-            && limits.is_light(self.topology.hosts.len(), last.queries.len().max(self.queue.len()))
-            && (limits.busy_for < last.median_trip + TUNING.short_patience || last.has_the_bulk());
+            && ((is_light && (is_quick || last.has_the_bulk())) || last.is_on_time);
         let all_started_at = last.started_at + last.spread;
         let held_until = all_started_at + LONGEST_HOLD;
         // A caller in a hurry cannot make sweeps come much faster than the fleet takes them.
@@ -146,7 +151,7 @@ impl Querier {
     pub(super) fn start_sweep(&mut self, now: Time) {
         let mut requests = match self.fleet.overload.needs_a_test(now) {
             true => Vec::from_iter(self.queue.take_newest()),
-            false => self.queue.take(self.fleet.limits.width()),
+            false => self.queue.take(self.capacity()),
         };
         let every = if self.idle_sweep.is_some() { TUNING.idle_sweep_every } else { RECHECK_EVERY };
         if let Some(timer) = self.idle_sweep.as_mut().or(self.recheck.as_mut()) {

@@ -65,6 +65,11 @@ impl Lag {
         self.late_at.is_some_and(|at| now - at < TUNING.long_patience)
     }
 
+    /// How late its typical receipt was.
+    pub fn of_most(&self) -> Duration {
+        self.receipts.beyond(self.receipts.0.iter().sum::<usize>() / 2)
+    }
+
     /// How late the witnesses were without which answers would not be verified.
     pub fn of_witnesses(&self) -> Duration {
         self.witnesses.beyond((self.witnesses.0.iter().sum::<usize>() / 10).max(TUNING.few_hosts))

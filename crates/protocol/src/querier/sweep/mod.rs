@@ -150,6 +150,8 @@ pub struct OpenSweep {
     /// Whether late replies alone were the cause.
     was_too_late: bool,
     pub busy: Busy,
+    /// Whether the fleet keeps up with it, and has so little left to do that the next may start.
+    pub is_on_time: bool,
     /// Whether its queries were told to answer at once, or the querier was frozen. Neither is the fleet's doing.
     pub is_cut_short: bool,
     freezes: Freezes,
@@ -274,6 +276,7 @@ impl OpenSweep {
             is_spoiled: false,
             was_too_late: false,
             busy: Busy::Fleet,
+            is_on_time: false,
             is_cut_short: false,
             freezes: Freezes::default(),
             flows,
