@@ -14,6 +14,7 @@ macro_rules! id {
         pub struct $name(pub $int);
 
         impl $name {
+            #[inline]
             pub fn index(self) -> usize {
                 self.0 as usize
             }

@@ -60,12 +60,13 @@ impl AgentSet {
 impl FromIterator<AgentId> for AgentSet {
     fn from_iter<I: IntoIterator<Item = AgentId>>(agents: I) -> Self {
         let mut bitmap = Vec::new();
-        for agent in agents {
+        // Nested iterators are several times quicker when they drive the loop.
+        agents.into_iter().for_each(|agent| {
             if bitmap.len() <= agent.index() / 8 {
                 bitmap.resize(agent.index() / 8 + 1, 0);
             }
             bitmap[agent.index() / 8] |= 1 << (agent.0 % 8);
-        }
+        });
         Self { bitmap, compressed: OnceLock::new() }
     }
 }

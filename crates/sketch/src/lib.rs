@@ -29,8 +29,8 @@ pub use coverage::{Coverage, DirectPath, HostCounts, Tolerance, chance_of_at_lea
 pub use doubt::{Doubt, Warning};
 pub use evidence::{
     Absence, AgentList, Evidence, Extensions, HostList, HostLists, HostOutcome, HostSets,
-    HostState, MAX_LISTED_HOSTS, Obstacle, OpenedWitness, Rejection, Shortfall, Statement, ValueOf,
-    Version, verify,
+    HostState, MAX_LISTED_HOSTS, Members, Obstacle, OpenedWitness, Rejection, Shortfall, Statement,
+    ValueOf, Version, verify,
 };
 pub use groups::{
     Group, GroupPage, GroupValue, GroupedHosts, Grouping, GroupsSummary, MAX_GROUPS, OtherGroups,

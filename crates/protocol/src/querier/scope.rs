@@ -1,7 +1,7 @@
 //! A question's *scope*: the hosts that its labels do not rule out.
 //!
-//! A question that reads `host` must be evaluated for every host, which can take seconds. So the
-//! scope is worked out once, before the question is queued, and within one budget for the whole fleet.
+//! A question that does more with `host` than compare it with names must be evaluated for every host,
+//! which can take seconds. So the scope is worked out once, before the question is queued, and within one budget for the whole fleet.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -32,6 +32,8 @@ pub struct Scope {
 pub struct Scoping {
     topology: Arc<Topology>,
     question: Option<Arc<Question>>,
+    /// By part, the hosts that the question may tell from their neighbours by `host`.
+    singled_out: Vec<Seats>,
     progress: Mutex<Progress>,
 }
 
@@ -58,27 +60,41 @@ impl Scoping {
         let question = Question::compile(expression).ok().map(|it| Arc::new(it.knowing(lists)));
         let left = topology.parts.iter().map(|it| it.seats).enumerate().collect();
         let progress = Mutex::new(Progress { left, found: Vec::new(), steps: 0 });
-        Self { topology, question, progress }
+        let singled_out = match &question {
+            Some(question) if !question.only_compares("host") => {
+                topology.parts.iter().map(|it| it.seats).collect()
+            }
+            _ => {
+                let values = question.iter().flat_map(|it| it.label_values());
+                let names = values.filter(|it| it.0 == "host");
+                topology.seats_of(names.flat_map(|it| topology.named(it.1)))
+            }
+        };
+        Self { topology, question, singled_out, progress }
     }
 
     /// Does one slice of the work. Returns whether there may be more.
     pub fn work(&self) -> bool {
         let reads = |label| self.question.as_ref().is_some_and(|it| it.reads_label(label));
-        let [by_host, by_store, by_region] = ["host", "store", "region"].map(reads);
+        let [by_store, by_region] = ["store", "region"].map(reads);
         let (mut steps, mut for_all) = (usize::MAX, None);
         let is_spent = |steps: usize| usize::MAX - steps >= STEPS_PER_SLICE;
         loop {
             let Some((part, mut left)) = self.progress().next() else { return false };
-            let is_alike = !by_host && (!by_region || self.topology.parts[part].has_one_region);
-            let (mut found, before) = (Found::default(), steps);
-            for (seat, agent) in left.iter().zip(self.topology.agents(part, left)) {
-                let prospect = for_all
+            let is_alike = !by_region || self.topology.parts[part].has_one_region;
+            let (mut found, before, singled_out) =
+                (Found::default(), steps, self.singled_out[part]);
+            while let Some(seat) = left.iter().next() {
+                let (agent, is_usual) =
+                    (self.topology.host(part, seat).0, !singled_out.contains(seat));
+                let prospect = (for_all.filter(|_| is_usual))
                     .unwrap_or_else(|| prospect(&self.question, &self.topology, agent, &mut steps));
-                for_all = (!by_host && !by_store && !by_region).then_some(prospect);
-                let seats = if is_alike { left } else { Seats::only(seat) };
+                for_all = for_all.or((is_usual && !by_store && !by_region).then_some(prospect));
+                let seats =
+                    if is_usual && is_alike { left - singled_out } else { Seats::only(seat) };
                 found.add(seats, prospect);
                 left -= seats;
-                if left.is_empty() || is_spent(steps) {
+                if is_spent(steps) {
                     break;
                 }
             }

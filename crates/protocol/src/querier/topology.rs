@@ -1,5 +1,10 @@
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::HashMap,
+    hash::BuildHasher,
+    sync::{Arc, OnceLock},
+};
 
+use rustc_hash::FxBuildHasher;
 use tallyproof_registry::{AgentId, Registry, RelayId, SecretKey, StoreId};
 use tallyproof_sketch::ReceiptKey;
 
@@ -17,6 +22,10 @@ pub struct Topology {
     pub(super) parts: Vec<Part>,
     /// The members in order of part and seat.
     pub(super) hosts: Vec<(AgentId, ReceiptKey)>,
+    /// By part and by seat, how many of the part's seats come before it.
+    positions: Vec<[u8; 256]>,
+    /// The members in order of a hash of their names, once a question has named one.
+    by_name: OnceLock<Vec<(u64, AgentId)>>,
     /// By agent ID.
     places: Vec<Option<Place>>,
     /// From each earlier ID of a member that has been moved or renamed to the ID that it has now.
@@ -62,14 +71,16 @@ impl Topology {
             known.unwrap_or_else(|| ReceiptKey::new(&registry.agent_secret(fleet, agent)))
         };
         let (mut parts, mut hosts) = (Vec::new(), Vec::with_capacity(seated.len()));
-        let mut places = vec![None; registry.agents.len()];
+        let (mut places, mut positions) = (vec![None; registry.agents.len()], Vec::new());
         for of_part in seated.chunk_by(|a, b| a.0.0 == b.0.0) {
             let (((id, _), first_agent), part) = (of_part[0], parts.len() as u32);
             let is_alike = |&(_, agent): &_| entry(agent).region == entry(first_agent).region;
             let seats = of_part.iter().map(|&((_, seat), _)| seat).collect();
             let has_one_region = of_part.iter().all(is_alike);
             parts.push(Part { id, seats, first: hosts.len(), has_one_region });
-            for &((_, seat), agent) in of_part {
+            let positions = positions.push_mut([0; 256]);
+            for (position, &((_, seat), agent)) in (0..=u8::MAX).zip(of_part) {
+                positions[usize::from(seat)] = position;
                 places[agent.index()] = Some(Place { part, seat });
                 hosts.push((agent, receipt_key(agent)));
             }
@@ -93,6 +104,8 @@ impl Topology {
             members,
             parts,
             hosts,
+            positions,
+            by_name: OnceLock::new(),
             places,
             moved,
             routes,
@@ -108,8 +121,8 @@ impl Topology {
 
     /// The position in `hosts`. The seat must be one of the part's.
     pub(super) fn host_index(&self, place: Place) -> usize {
-        let part = &self.parts[place.part as usize];
-        part.first + part.seats.position(place.seat)
+        let (part, seat) = (place.part as usize, usize::from(place.seat));
+        self.parts[part].first + usize::from(self.positions[part][seat])
     }
 
     /// The seat must be one of the part's.
@@ -119,6 +132,23 @@ impl Topology {
 
     pub(super) fn agents(&self, part: usize, seats: Seats) -> impl Iterator<Item = AgentId> {
         seats.iter().map(move |seat| self.host(part, seat).0)
+    }
+
+    /// The members with this name.
+    pub(super) fn named(&self, name: &str) -> impl Iterator<Item = AgentId> {
+        let name_of = |agent: AgentId| &*self.registry.agents[agent.index()].host;
+        let all = self.by_name.get_or_init(|| {
+            let hashed = self.members.iter().map(|&it| (FxBuildHasher.hash_one(name_of(it)), it));
+            let mut all = Vec::from_iter(hashed);
+            all.sort_unstable_by_key(|it| it.0);
+            all
+        });
+        let hash = FxBuildHasher.hash_one(name);
+        let alike = all[all.partition_point(|it| it.0 < hash)..].iter();
+        alike
+            .take_while(move |it| it.0 == hash)
+            .map(|it| it.1)
+            .filter(move |&it| name_of(it) == name)
     }
 
     /// The seats of these agents, by part. Agents that are not members are left out.

@@ -89,3 +89,29 @@ fn a_host_that_enrols_while_a_question_is_queued_is_in_its_scope_only_if_it_coul
     assert_exactly(world.replies[&ticket].as_ref().unwrap(), 2);
     assert_eq!(world.evidence.unwrap().statement.coverage.scope.total(), 2);
 }
+
+#[test]
+fn a_scope_has_the_same_hosts_whether_or_not_the_question_only_compares_their_names() {
+    let world = World::new(120, 12, 3, 76);
+    let scope = |question: &str| {
+        Vec::from_iter(Scope::new(world.querier.topology(), question).unwrap().agents())
+    };
+    for (question, hosts) in [
+        ("host == 'h0' && n > 0", 1),
+        ("host != 'h0' && 'h13' != host", 118),
+        ("host in ['h1', 'h13', 'nobody'] || store == 's2'", 12),
+        ("!(host in ['h1', 'h2']) && store == 's1'", 9),
+        ("host == 'h1' || host.startsWith('h11')", 12),
+        ("host == 'h1' ? n > 0 : host == 'h2'", 2),
+    ] {
+        assert_eq!(scope(question).len(), hosts, "{question}");
+        assert_eq!(scope(question), scope(&question.replace("host", "(host + '')")), "{question}");
+    }
+}
+
+#[test]
+fn hosts_that_a_question_does_not_name_cost_its_scope_as_much_as_one() {
+    let world = World::new(1200, 12, 3, 75);
+    let costly = format!("(store + '{}').matches('(.?){{100}}!')", "a".repeat(600));
+    assert!(Scope::new(world.querier.topology(), &format!("host != 'h1' && {costly}")).is_ok());
+}

@@ -1,29 +1,35 @@
 //! A misspelt store among others leaves its hosts out of a count that looks whole.
 
+use std::cell::LazyCell;
 use std::collections::HashSet;
 
-use tallyproof_question::{Host, Question};
-use tallyproof_registry::Registry;
+use tallyproof_question::Question;
+use tallyproof_registry::StoreId;
+
+use crate::fleet::registry::Fleet;
 
 /// One for each name that the question compares with a label, and that no enrolled host has.
-pub fn warnings(registry: &Registry, expression: &str) -> Vec<String> {
+pub fn warnings(fleet: &Fleet, expression: &str) -> Vec<String> {
     let Ok(question) = Question::compile(expression) else { return Vec::new() };
-    let mut unknown = question.label_values();
-    // Sets, so that a long list of names costs each host no more than one name does.
-    let mut unseen = Host::LABELS.map(|label| {
-        HashSet::<&str>::from_iter(unknown.iter().filter(|it| it.0 == label).map(|it| it.1))
+    let (mut unknown, loaded) = (question.label_values(), fleet.newest());
+    let registry = &*loaded.registry;
+    let stores = LazyCell::new(|| {
+        let all = (0..).map(StoreId).zip(&registry.stores);
+        HashSet::<&str>::from_iter(all.filter(|it| loaded.size_of(it.0) > 0).map(|it| &*it.1.name))
     });
+    let mut regions =
+        HashSet::<_>::from_iter(unknown.iter().filter(|it| it.0 == "region").map(|it| it.1));
     for (_, agent) in registry.members() {
-        if unseen.iter().all(HashSet::is_empty) {
+        if regions.is_empty() {
             break;
         }
-        let names = [&agent.host, &registry.stores[agent.store.index()].name, &agent.region];
-        for (unseen, name) in unseen.iter_mut().zip(names).filter(|it| !it.0.is_empty()) {
-            unseen.remove(name.as_str());
-        }
+        regions.remove(&*agent.region);
     }
-    unknown.retain(|(label, name)| {
-        Host::LABELS.iter().zip(&unseen).any(|(own, unseen)| own == label && unseen.contains(name))
+    unknown.retain(|&(label, name)| match label {
+        "host" => !(fleet.agents_named(registry, name).into_iter())
+            .any(|it| registry.agents[it.index()].counts_in(registry.version)),
+        "store" => !stores.contains(name),
+        _ => regions.contains(&name),
     });
     let warn =
         |(label, name)| format!("No enrolled {label} is named `{name:?}`. Check its spelling.");

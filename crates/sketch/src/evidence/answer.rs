@@ -2,8 +2,8 @@
 
 use tallyproof_registry::{AgentId, Registry};
 
-use super::{MAX_LISTED_HOSTS, Shortfall, Statement, Version, sorted};
-use crate::{AgentSet, Answer, Coverage, Doubt, NamedRelay, Rank, Sample, Status, Verdict};
+use super::{MAX_LISTED_HOSTS, Members, Shortfall, Statement, Version, covered, sorted};
+use crate::{AgentSet, Answer, Coverage, Doubt, NamedRelay, Sample, Status, Verdict};
 
 const NOT_ASKED_YET: &str = "the only hosts that could match have just enrolled or moved, or were \
     turned away, so none was asked; ask again in a few seconds";
@@ -16,7 +16,7 @@ const ALL_SWITCHED_OFF: &str = "the hosts that could match, by their labels, are
 const REGISTRY_INCOMPLETE: &str = "the registry may lack hosts; see `tallyproof restore status`";
 
 impl Statement {
-    pub(super) fn answer(&self, registry: &Registry, members: &[AgentId]) -> Answer {
+    pub(super) fn answer(&self, registry: &Registry, members: Members<'_>) -> Answer {
         let Coverage { fleet, scope, matched, failed, failed_in_scope, not_asked, .. } =
             self.coverage;
         let sample = self.sample();
@@ -70,7 +70,7 @@ impl Statement {
             groups: breakdown.map(|it| it.groups),
             complement: counted(u64::from(not_matched) + u64::from(not_asked)),
             complement_estimate: counted(complement_estimate + u64::from(not_asked)),
-            registered: members.len() as u64,
+            registered: members.count as u64,
             in_scope: Some(scope),
             switched_off: fleet.switched_off.into(),
             unheard_count: fleet.silent(),
@@ -81,7 +81,7 @@ impl Statement {
             direct_path: self.coverage.direct_path,
             failed_count: failed_in_scope.into(),
             lacking_count: self.coverage.lacking_in_scope.into(),
-            silent_share: fleet.silent() as f64 / members.len().max(1) as f64,
+            silent_share: fleet.silent() as f64 / members.count.max(1) as f64,
             error_share: f64::from(failed) / f64::from(fleet.heard.max(1)),
             witnesses: self.witnesses.len(),
             not_awaited: self.not_awaited.len(),
@@ -145,18 +145,16 @@ impl Statement {
     /// The matches and the non-matches that signed, each scaled up from the members under its
     /// cutoff to the whole fleet. That sample's size is known, and need not be estimated from the
     /// cutoff, which takes all the noise out of a verdict that nearly every host gives.
-    fn estimates(&self, members: &[AgentId]) -> [u64; 2] {
-        let (cutoffs, mut covered) = ([self.cutoff, self.complement_cutoff], [0_u32; 2]);
-        for rank in members.iter().map(|&agent| Rank::of(&self.rank_key, agent)) {
-            covered = [0, 1].map(|at| covered[at] + u32::from(cutoffs[at].covers(rank)));
-        }
+    fn estimates(&self, members: Members<'_>) -> [u64; 2] {
+        let covered =
+            [self.cutoff, self.complement_cutoff].map(|it| covered(members, &self.rank_key, it));
         let is_no = |verdict| match self.version {
             Version::V3 => verdict != Verdict::Match,
             Version::V4 | Version::V5 => verdict == Verdict::NoMatch,
         };
         let signed =
             [self.matches().count(), self.witnesses.iter().filter(|it| is_no(it.verdict)).count()];
-        let scale = covered.map(|hosts| members.len() as f64 / f64::from(hosts.max(1)));
+        let scale = covered.map(|hosts| members.count as f64 / f64::from(hosts.max(1)));
         [0, 1].map(|at| (signed[at] as f64 * scale[at]).round() as u64)
     }
 

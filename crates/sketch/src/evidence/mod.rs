@@ -25,6 +25,7 @@ pub use self::{
     host_sets::{Absence, HostOutcome, HostSets},
     hosts::{AgentList, HostList, HostLists, HostState, ValueOf},
     obstacle::Obstacle,
+    proof_sketch::Members,
     shortfall::Shortfall,
     version::Version,
 };
@@ -168,13 +169,13 @@ impl Statement {
 
     /// Works out the answer, and signs the evidence for it. `members` are the agents that count
     /// in the statement's version of the registry.
-    pub fn conclude(
+    pub fn conclude<'a>(
         self,
         registry: &Registry,
-        members: &[AgentId],
+        members: impl Into<Members<'a>>,
         fleet: &SecretKey,
     ) -> (Answer, Evidence) {
-        let answer = self.answer(registry, members);
+        let answer = self.answer(registry, members.into());
         let (count, status, signature) = (answer.count, answer.status, Bytes::default());
         let mut evidence = Evidence { statement: self, count, status, signature };
         evidence.signature = fleet.sign(&signed_bytes(&evidence));
@@ -231,7 +232,7 @@ impl Evidence {
         let members = registry.members_in(statement.registry_version);
         statement.check(registry, &members)?;
         checks::querier_signed(registry, statement.registry_version, self, signature)?;
-        checks::same_result(statement.answer(registry, &members), *count, *status)
+        checks::same_result(statement.answer(registry, Members::from(&members)), *count, *status)
     }
 }
 
@@ -255,10 +256,12 @@ impl NamedRelay {
 }
 
 /// How many of `members` rank under the cutoff.
-fn covered(members: &[AgentId], key: &RankKey, cutoff: Cutoff) -> u32 {
-    let is_covered =
-        |&&agent: &&AgentId| cutoff == Cutoff::ALL || cutoff.covers(Rank::of(key, agent));
-    members.iter().filter(is_covered).count() as u32
+fn covered<'a>(members: impl Into<Members<'a>>, key: &RankKey, cutoff: Cutoff) -> u32 {
+    let Members { count, low } = members.into();
+    match cutoff {
+        Cutoff::ALL => count as u32,
+        _ => low.iter().filter(|&&it| cutoff.covers(Rank::of(key, it))).count() as u32,
+    }
 }
 
 fn sorted(hosts: impl Iterator<Item = String>) -> Vec<String> {

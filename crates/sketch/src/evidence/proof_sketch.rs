@@ -5,6 +5,21 @@ use tallyproof_registry::AgentId;
 use super::{Checker, Rejection, Statement};
 use crate::{Cutoff, Rank, Sketch, Verdict};
 
+/// The members in a statement's version of the registry.
+#[derive(Clone, Copy)]
+pub struct Members<'a> {
+    pub count: usize,
+    /// In order of ID, at least the sampled ones, and all that rank under a cutoff other than [`Cutoff::ALL`].
+    /// A querier that has ranked the fleet need not do so again.
+    pub low: &'a [AgentId],
+}
+
+impl<'a, All: AsRef<[AgentId]> + ?Sized> From<&'a All> for Members<'a> {
+    fn from(all: &'a All) -> Self {
+        Self { count: all.as_ref().len(), low: all.as_ref() }
+    }
+}
+
 impl Statement {
     /// The cutoff of the sketch that a host with this verdict belongs to.
     pub fn cutoff_for(&self, verdict: Verdict) -> Cutoff {

@@ -19,10 +19,10 @@ use tallyproof_sketch::{
     Sketch, Statement, Tolerance, Verdict, chance_of_at_least,
 };
 
-use super::{Terms, older_matches::OlderMatches};
+use super::{Terms, older_matches::OlderMatches, presences::Presences};
 use crate::querier::{
     Topology,
-    sweep::{OpenQuery, Presence, Presences, Receipts},
+    sweep::{OpenQuery, Presence, Receipts},
 };
 
 /// This many questions are remembered in full.
@@ -52,6 +52,8 @@ const MIN_HEARD_FOR_OVERLAP: usize = 5;
 /// pattern, or with a size to make up, may take a millisecond or two, and counts as many.
 const MAX_COMPARISONS: usize = 2048;
 const COSTLY_COMPARISON: usize = 32;
+
+const ABSENCES: [Presence; 3] = [Presence::Unheard, Presence::Away, Presence::SwitchedOff];
 
 /// The matches of the day's questions. Cloning is cheap.
 #[derive(Clone, Default)]
@@ -407,7 +409,7 @@ impl EarlierMatches {
         receipts: &Receipts,
         could_match: impl Fn(AgentId) -> bool,
     ) -> [Missing; 2] {
-        let (fleet, presences) = (receipts.baseline(), receipts.presences());
+        let (fleet, presences) = (receipts.baseline(), Presences::new(receipts));
         let [mut silent, mut off] = [Missing::default(), Missing::default()];
         let older = self.older.iter().map(|it| (it, false));
         let (recent_share, older_share) =
@@ -424,17 +426,27 @@ impl EarlierMatches {
             if !is_same && [matches, excused].iter().all(|it| it.total() == u64::from(it.heard)) {
                 continue;
             }
-            let asked = &*asked.renumbered(&receipts.topology);
-            let could_match = |it| {
-                could_match(it)
-                    && (is_same || asked.expression != present.expression || !denied.contains(&it))
-            };
             excused.heard = excused.heard.saturating_add(asked.cured);
             let mut together = excused;
             together += matches;
             together.heard = together.heard.saturating_add(asked.remainder.cured);
             let mut witnesses = presences.count(&asked.decoys);
             witnesses += matches;
+            let is_rare = |some, presence| chance(some, fleet, presence) < FALSE_ALARMS / 2.0;
+            let has_a_rarity = |presence| {
+                [matches, witnesses].into_iter().any(|it| is_rare(it, presence))
+                    || !asked.excused.is_empty()
+                        && [together, excused].into_iter().any(|it| is_rare(it, presence))
+            };
+            // So nearly all the questions are done with, before any of their hosts is looked up.
+            if !is_same && asked.spoiled.is_empty() && !ABSENCES.into_iter().any(has_a_rarity) {
+                continue;
+            }
+            let asked = &*asked.renumbered(&receipts.topology);
+            let could_match = |it| {
+                could_match(it)
+                    && (is_same || asked.expression != present.expression || !denied.contains(&it))
+            };
             let both =
                 Comparison { asked, present: question.as_ref(), left: &left, own: OnceCell::new() };
             let is_alike = LazyCell::new(|| is_same || both.is_like(present, receipts));
@@ -446,7 +458,7 @@ impl EarlierMatches {
                         && both.reads_no_more()
                 }
             };
-            for presence in [Presence::Unheard, Presence::Away, Presence::SwitchedOff] {
+            for presence in ABSENCES {
                 let missing = match presence {
                     Presence::SwitchedOff if is_recent || is_same => &mut off,
                     Presence::SwitchedOff => continue,
@@ -499,9 +511,9 @@ impl Asked {
     }
 
     /// With each host under the ID that it has now. One that is moved or renamed gets a new one.
-    fn renumbered(&self, Topology { moved, .. }: &Topology) -> Cow<'_, Self> {
-        if moved.is_empty() || !self.lists().into_iter().flatten().any(|it| moved.contains_key(it))
-        {
+    fn renumbered(&self, topology @ Topology { moved, .. }: &Topology) -> Cow<'_, Self> {
+        let has_moved = |it: &AgentId| topology.place(*it).is_none() && moved.contains_key(it);
+        if moved.is_empty() || !self.lists().into_iter().flatten().any(has_moved) {
             return Cow::Borrowed(self);
         }
         Cow::Owned(self.with_lists(|hosts| {

@@ -5,6 +5,7 @@ mod cut_off_stores;
 mod earlier_matches;
 mod obstacle;
 mod older_matches;
+mod presences;
 mod relays;
 mod saved_matches;
 mod terms;

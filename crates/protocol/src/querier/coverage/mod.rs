@@ -14,9 +14,9 @@ use std::{
 use tallyproof_question::Question;
 use tallyproof_registry::{AgentId, StoreId};
 use tallyproof_sketch::{
-    AgentSet, Answer, AskOptions, Checked, Coverage, DirectPath, Evidence, Extensions, Grouping,
-    HostCounts, HostSets, MAX_LISTED_HOSTS, Missed, Obstacle, OpenedWitness, Opening, Proof, Query,
-    Sketch, Statement, StoreMatches, Verdict, WaitedFor,
+    AgentSet, Answer, AskOptions, Checked, Coverage, Cutoff, DirectPath, Evidence, Extensions,
+    Grouping, HostCounts, HostSets, MAX_LISTED_HOSTS, Members, Missed, Obstacle, OpenedWitness,
+    Opening, Proof, Query, Rank, Sketch, Statement, StoreMatches, Verdict, WaitedFor,
 };
 
 use super::{
@@ -182,7 +182,10 @@ impl Collected {
         let is_in_scope = |agent| self.asked.scope.contains(agent);
         let (terms, matched) = ((&self.asked.options).into(), hosts.matched.len() as u32);
         let present = Present { expression, terms, index: *index, matched };
-        let [silent, off] = self.earlier.missing(present, receipts, is_in_scope);
+        let [silent, off] = match self.has_absent_in_scope() {
+            true => self.earlier.missing(present, receipts, is_in_scope),
+            false => Default::default(),
+        };
         let name = |&(store, _): &(StoreId, u32)| registry.stores[store.index()].name.clone();
         let [asked_at, answered_at] = self.asked.times.map(rfc_3339);
         let is_grouped = self.asked.options.group_by.is_some();
@@ -228,19 +231,43 @@ impl Collected {
             suspected_forgers: std::mem::take(&mut self.suspected_forgers),
             extensions: Extensions::new(self.obstacle),
         };
-        (statement.witnesses, statement.not_awaited) = self.testimony(&statement);
+        let low = self.low_ranked(&statement.hosts);
+        (statement.witnesses, statement.not_awaited) = self.testimony(&statement, &low);
         statement.complete &= !statement.rests_on_nobody();
-        statement.conclude(registry, &topology.members, &topology.key)
+        statement.conclude(
+            registry,
+            Members { count: topology.members.len(), low: &low },
+            &topology.key,
+        )
+    }
+
+    /// See [`Members::low`]. It ranks the fleet once at most, and not at all for a lookup.
+    fn low_ranked(&self, hosts: &HostSets) -> Vec<AgentId> {
+        let Sampled { matches, complement, .. } = &self.sampled;
+        let cutoffs = [matches, complement].map(Sketch::cutoff);
+        let mut low = Vec::new();
+        if let Some(highest) = cutoffs.into_iter().filter(|&it| it != Cutoff::ALL).max() {
+            let is_low = |it: &&AgentId| highest.covers(Rank::of(&matches.key, **it));
+            low.extend(self.receipts.topology.members.iter().filter(is_low));
+        }
+        match cutoffs {
+            [_, Cutoff::ALL] => low.extend(self.receipts.agents(Presence::Heard)),
+            [Cutoff::ALL, _] => low.extend(hosts.matched.iter()),
+            _ => {}
+        }
+        low.sort();
+        low.dedup();
+        low
     }
 
     /// The witnesses under the cutoffs, and the other hosts there that are not withheld. They are in
     /// order of agent ID, so that a witness's position reveals nothing.
-    fn testimony(&self, statement: &Statement) -> (Vec<OpenedWitness>, AgentSet) {
+    fn testimony(&self, statement: &Statement, low: &[AgentId]) -> (Vec<OpenedWitness>, AgentSet) {
         let topology = &self.receipts.topology;
         let held: HashMap<_, _> =
             self.sampled.witnesses.iter().map(|it| (it.0.agent, it)).collect();
         let (mut witnesses, mut not_awaited) = (Vec::new(), Vec::new());
-        for (agent, _) in statement.sampled(&topology.members) {
+        for (agent, _) in statement.sampled(low) {
             match held.get(&agent) {
                 Some(&&(witness, Opening { salt, verdict, fingerprint })) => {
                     witnesses.push(OpenedWitness {
