@@ -587,7 +587,7 @@ impl Sweeper {
             presence.outdated.explain(&mut answer, &evidence.statement.hosts);
             answer.warn(presence.warn_of_notices(&evidence.statement));
             if !answer.has_empty_scope() {
-                let misspelt = spelling::warnings(&fleet.registry(), &prompt.expression);
+                let misspelt = spelling::warnings(&fleet, &prompt.expression);
                 answer.warn(misspelt.into_iter().map(|it| Doubt::Wording.saying(it)));
             }
             let followed = Followed::new(&evidence.statement, asked, doubted);

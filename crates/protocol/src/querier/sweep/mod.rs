@@ -56,7 +56,7 @@ use self::{
 pub use self::{
     load::Busy,
     query::OpenQuery,
-    receipts::{Absences, Opened, Presence, Presences, Receipts},
+    receipts::{Absences, Opened, Presence, Receipts},
     testimony::CHECKED_HOSTS,
     texts::Named,
     timeline::Timeline,

@@ -199,29 +199,6 @@ pub enum Presence {
     Unheard,
 }
 
-/// By agent ID.
-pub struct Presences(Vec<Option<Presence>>);
-
-impl Presences {
-    pub fn count(&self, agents: &[AgentId]) -> HostCounts {
-        // Every answer counts all the day's matches, and nearly all of them are heard.
-        let (mut counts, mut heard) = (HostCounts::default(), 0);
-        for presence in agents.iter().filter_map(|agent| *self.0.get(agent.index())?) {
-            if presence == Presence::Heard {
-                heard += 1;
-                continue;
-            }
-            *match presence {
-                Presence::Unheard => &mut counts.unheard,
-                Presence::Away => &mut counts.away,
-                Presence::SwitchedOff => &mut counts.switched_off,
-                Presence::Heard | Presence::NotAsked => continue,
-            } += 1;
-        }
-        HostCounts { heard, ..counts }
-    }
-}
-
 impl Receipts {
     pub fn new(topology: Arc<Topology>, absences: &Absences) -> Self {
         let nobody = vec![Seats::default(); topology.parts.len()];
@@ -487,21 +464,6 @@ impl Receipts {
             [Presence::Heard, Presence::Unheard, Presence::Away, Presence::SwitchedOff]
                 .map(|presence| (self.seats(part, presence) & seats).len() as u32);
         HostCounts { heard, unheard, away, switched_off }
-    }
-
-    /// What [`Self::presence`] gives, as a table that is quicker for very many hosts. A host that has
-    /// been moved is also found by its earlier IDs.
-    pub fn presences(&self) -> Presences {
-        let mut all = vec![None; self.topology.registry.agents.len()];
-        self.topology.hosts.iter().for_each(|(it, _)| all[it.index()] = Some(Presence::Heard));
-        for kind in [Presence::SwitchedOff, Presence::Away, Presence::NotAsked, Presence::Unheard] {
-            self.agents(kind).for_each(|it| all[it.index()] = Some(kind));
-        }
-        for part in 0..self.heard.len() {
-            self.topology.agents(part, self.dormant(part)).for_each(|it| all[it.index()] = None);
-        }
-        self.topology.moved.iter().for_each(|(old, new)| all[old.index()] = all[new.index()]);
-        Presences(all)
     }
 
     /// The stores that were not heard, and how many hosts each lacks.
