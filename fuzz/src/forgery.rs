@@ -101,7 +101,7 @@ impl Forger<'_> {
         let find = |id: SweepId| new.or_else(|| fleet.sweeps.iter().find(|it| it.id() == id));
         match kind {
             Kind::FromQuerier | Kind::FromParent => match decode(body)? {
-                ping @ Down::Ping(_) => encode(ping),
+                other @ (Down::Ping(_) | Down::Page(_)) => encode(other),
                 Down::Announcement(old) => {
                     encode(Down::Announcement(Announcement::new(key(0), old.registry_version)))
                 }
@@ -138,6 +138,7 @@ impl Forger<'_> {
             }
             Kind::Pong
             | Kind::Call
+            | Kind::PageOnLan
             | Kind::ToSource
             | Kind::HuntRequest
             | Kind::HuntReply
@@ -156,6 +157,7 @@ impl Forger<'_> {
                 other @ (FromAgent::Hello { .. }
                 | FromAgent::Greeting(_)
                 | FromAgent::Knock(_)
+                | FromAgent::Short { .. }
                 | FromAgent::Want(_)) => other,
                 FromAgent::Receipt { sweep, receipt: Receipt { ciphertext, .. }, echo } => {
                     FromAgent::Receipt {

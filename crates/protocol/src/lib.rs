@@ -7,6 +7,7 @@
 //! of its own, which repeats its orders over several routes until it lacks nothing.
 
 mod agent;
+mod binder;
 pub mod content;
 pub mod farewell;
 pub mod forwarding;

@@ -176,6 +176,7 @@ impl HostileAgent {
                 | ToAgent::Knocked { .. }
                 | ToAgent::Queriers { .. }
                 | ToAgent::Piece { .. }
+                | ToAgent::Page { .. }
                 | ToAgent::Queued { .. } => {
                     return None;
                 }
@@ -248,6 +249,7 @@ impl HostileAgent {
             | FromAgent::Greeting(_)
             | FromAgent::Knock(_)
             | FromAgent::Text { .. }
+            | FromAgent::Short { .. }
             | FromAgent::Want(_) => honest,
             FromAgent::Receipt { sweep, receipt, echo } => {
                 FromAgent::Receipt { sweep, receipt: self.receipt(sweep, path, receipt)?, echo }

@@ -42,10 +42,19 @@ impl SweepCache {
         }
     }
 
+    /// The sweep, if it is paged. It has its pages if another agent has opened it.
+    pub(super) fn paged(&self, id: SweepId, bytes: &[u8]) -> Option<SignedSweep> {
+        match self.0.borrow().iter().rfind(|known| known.signed.bytes == bytes) {
+            Some(known) => known.signed.imprint().map(|_| known.signed.clone()),
+            None => SignedSweep::parse(id, bytes).filter(|it| it.imprint().is_some()),
+        }
+    }
+
+    /// `whole` is the same sweep with its pages, if it is paged.
     pub(super) fn open(
         &self,
         id: SweepId,
-        bytes: &[u8],
+        (bytes, whole): (&[u8], Option<&SignedSweep>),
         keyring: &Keyring,
     ) -> Option<Rc<OpenedSweep>> {
         let mut cache = self.0.borrow_mut();
@@ -53,7 +62,7 @@ impl SweepCache {
             let is_readable = keyring.find(&known.signed_by).is_some();
             return (known.signed.id() == id && is_readable).then(|| Rc::clone(known));
         }
-        let signed = SignedSweep::parse(id, bytes)?;
+        let signed = whole.cloned().or_else(|| SignedSweep::parse(id, bytes))?;
         let keys = keyring.iter().find(|held| signed.is_by(&held.keys.fleet_key))?.keys;
         let (texts, hint) = signed.sweep.decrypt(&keys.question_secret)?;
         let compile = |text| Question::compile(text).ok();
@@ -124,7 +133,8 @@ impl OpenedSweep {
         definitions: Option<&Definitions>,
         verdicts: Verdicts,
     ) -> Box<[OwnValue]> {
-        let grouped = (0..).zip(&self.texts).filter(|it| it.1.prompt.options.needs_fingerprints());
+        let grouped =
+            (0..=u8::MAX).zip(&self.texts).filter(|it| it.1.prompt.options.needs_fingerprints());
         let own = |(query, _): (u8, _)| {
             let value =
                 self.group_value(query.into(), host, definitions).unwrap_or_else(HostValue::failed);

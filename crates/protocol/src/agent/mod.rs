@@ -8,6 +8,7 @@ mod direct;
 mod former_links;
 mod keyring;
 mod open;
+mod paged;
 mod run;
 mod segment;
 mod twins;
@@ -36,20 +37,22 @@ use self::{
     former_links::FormerLinks,
     keyring::{Held, Keyring},
     open::{OpenSweep, OpenSweeps},
+    paged::Cue,
     run::Run,
     segment::{Collection, Segment, Step},
     uplink::Uplink,
 };
 use crate::{
     Node, Outbox, Time,
+    binder::Binder,
     content::Holdings,
     rate_limiter::SweepChecks,
     replay_window::ReplayWindow,
     tuning::TUNING,
     wire::{
         Aggregate, DIRECT, Definitions, Errand, Frame, FromAgent, Kind, LinkKey, Mac, More,
-        MovedStore, PartId, Poll, Request, Seats, Stamp, SweepId, ToAgent, ToCollector,
-        WitnessRequest,
+        MovedStore, PartId, Poll, Request, Seats, SignedSweep, Stamp, SweepId, ToAgent,
+        ToCollector, WitnessRequest,
     },
 };
 
@@ -74,6 +77,7 @@ pub struct Agent {
     recent: [Mac; 4],
     open: OpenSweeps,
     evaluated: ReplayWindow,
+    binder: Binder<usize, Cue>,
     content: Box<Holdings>,
     /// Those that the facts about indicators come from. `None` on a host whose facts are made up.
     definitions: Option<Arc<Definitions>>,
@@ -139,6 +143,18 @@ struct Asker {
     copies: u8,
 }
 
+/// A collector that is waiting for a receipt.
+#[derive(Clone, Copy)]
+struct Polled {
+    collector: u32,
+    address: SocketAddr,
+    key: LinkKey,
+    /// That of the relay or querier that it polls for.
+    slot: usize,
+    attempt: u8,
+    takes_words: bool,
+}
+
 impl Agent {
     pub fn new(
         key: SecretKey,
@@ -152,6 +168,7 @@ impl Agent {
             recent: Default::default(),
             open: OpenSweeps::default(),
             evaluated: ReplayWindow::default(),
+            binder: Binder::default(),
             content: Box::default(),
             definitions: None,
             segment: None,
@@ -332,7 +349,11 @@ impl Agent {
             }
             ToAgent::Ask { sweep, stamp, copies, request, .. } => {
                 let asker = Asker { via: Via::Querier(from, key), stamp, copies };
-                self.answer(now, (sweep, frame.sweep), asker, request, out)
+                self.take_cue(now, (sweep, frame.sweep), Cue::Ask(asker, request), out)
+            }
+            ToAgent::Page { page, .. } => {
+                self.take_page(now, MAX_PATHS, page);
+                None
             }
             _ => None,
         }
@@ -344,6 +365,7 @@ impl Agent {
         | ToAgent::Ask { relay, .. }
         | ToAgent::Challenge { relay, .. }
         | ToAgent::Piece { relay, .. }
+        | ToAgent::Page { relay, .. }
         | ToAgent::Queued { relay, .. }
         | ToAgent::Greeting { relay, .. }) = message
         else {
@@ -360,6 +382,10 @@ impl Agent {
         let (sweep, stamp, copies, request) = match message {
             ToAgent::Ask { sweep, stamp, copies, request, .. } => (sweep, stamp, copies, request),
             ToAgent::Knocked { .. } | ToAgent::Queriers { .. } => return None,
+            ToAgent::Page { page, .. } => {
+                self.take_page(now, from, page);
+                return None;
+            }
             ToAgent::Piece { .. } | ToAgent::Queued { .. } => {
                 self.take_content_from_relay(now, (message, frame.sweep), out);
                 return None;
@@ -405,26 +431,38 @@ impl Agent {
                 return moved.then_some(());
             }
         };
-        self.answer(
-            now,
-            (sweep, frame.sweep),
-            Asker { via: Via::Relay(from), stamp, copies },
-            request,
-            out,
-        )
+        let asker = Asker { via: Via::Relay(from), stamp, copies };
+        self.take_cue(now, (sweep, frame.sweep), Cue::Ask(asker, request), out)
+    }
+
+    fn take_cue(
+        &mut self,
+        now: Time,
+        (id, bytes): (SweepId, &[u8]),
+        cue: Cue,
+        out: &mut Outbox,
+    ) -> Option<()> {
+        let at = self.evaluate(now, id, (bytes, None), cue)?;
+        self.respond(now, at, cue, out)
+    }
+
+    fn respond(&mut self, now: Time, at: usize, cue: Cue, out: &mut Outbox) -> Option<()> {
+        match cue {
+            Cue::Ask(asker, request) => self.answer(now, at, asker, request, out),
+            Cue::Poll(polled) => self.answer_poll(now, at, polled, out),
+        }
     }
 
     fn answer(
         &mut self,
         now: Time,
-        (sweep, bytes): (SweepId, &[u8]),
+        at: usize,
         asker: Asker,
         request: Request,
         out: &mut Outbox,
     ) -> Option<()> {
         let (Asker { stamp, copies, .. }, from) = (asker, asker.via.slot());
-        let at = self.evaluate(now, (sweep, bytes), (from, false))?;
-        let open = &mut self.open[at];
+        let (sweep, open) = (self.open[at].id, &mut self.open[at]);
         let allowance = match request {
             Request::Witness(_) => &mut open.witnesses[from],
             Request::Text(_) => &mut open.texts[from],
@@ -474,22 +512,36 @@ impl Agent {
         poll.wanted.contains(seat).then_some(())?;
         let key = self.keyring.iter().find(|held| held.lan.verifies(frame))?.lan;
         let uplink = self.relays.iter().position(|&it| it == poll.relay);
-        let uplink = uplink.or((poll.relay == DIRECT).then_some(MAX_PATHS))?;
-        let at = self.evaluate(now, (poll.sweep, frame.sweep), (uplink, true))?;
+        let polled = Polled {
+            collector: frame.id,
+            address: from,
+            key,
+            slot: uplink.or((poll.relay == DIRECT).then_some(MAX_PATHS))?,
+            attempt: poll.attempt,
+            takes_words: more.get::<()>(Poll::TAKES_FINGERPRINTS).is_some(),
+        };
+        self.take_cue(now, (poll.sweep, frame.sweep), Cue::Poll(polled), out)
+    }
+
+    fn answer_poll(&mut self, now: Time, at: usize, poll: Polled, out: &mut Outbox) -> Option<()> {
         // An older collector would misread this receipt, and spoil its neighbours' too.
-        (self.open[at].values.is_empty() || more.get::<()>(Poll::TAKES_FINGERPRINTS).is_some())
+        (poll.takes_words || self.open[at].opened.signed.sweep.receipt_words() == 0)
             .then_some(())?;
         let number =
-            u64::from(frame.id) * u64::from(TUNING.poll_attempts) + u64::from(poll.attempt);
-        let (bit, polls) = (1 << (number % 64), &mut self.open[at].polls[uplink]);
+            u64::from(poll.collector) * u64::from(TUNING.poll_attempts) + u64::from(poll.attempt);
+        let (bit, polls) = (1 << (number % 64), &mut self.open[at].polls[poll.slot]);
         (*polls & bit == 0 && polls.count_ones() < MAX_POLLS).then_some(())?;
         *polls |= bit;
-        let reply = ToCollector { sweep: poll.sweep, seat, receipt: self.receipt(now, at)? };
+        let reply = ToCollector {
+            sweep: self.open[at].id,
+            seat: self.place().1,
+            receipt: self.receipt(now, at)?,
+        };
         // Polling again takes only milliseconds, so the reply to a collector's first poll is sent
         // once.
         let copies = if poll.attempt == 1 { 1 } else { TUNING.copies };
-        out.write(from, copies, |buffer| {
-            key.write(buffer, Kind::ToCollector, frame.id, &reply, &[]);
+        out.write(poll.address, copies, |buffer| {
+            poll.key.write(buffer, Kind::ToCollector, poll.collector, &reply, &[]);
         });
         Some(())
     }
@@ -521,18 +573,30 @@ impl Agent {
     }
 
     /// The sweep's index in `open`. A new sweep is first verified and evaluated. A false one counts
-    /// against the segment if it came in a poll, and otherwise against the path in this `slot`.
+    /// against the segment if it came in a poll, and otherwise against the path that brought it.
+    ///
+    /// `whole` is the same sweep with the pages that the cue has waited for.
     fn evaluate(
         &mut self,
         now: Time,
-        (id, bytes): (SweepId, &[u8]),
-        (slot, is_poll): (usize, bool),
+        id: SweepId,
+        (bytes, whole): (&[u8], Option<&SignedSweep>),
+        cue: Cue,
     ) -> Option<usize> {
         if let Some(at) = self.open.position(id) {
             return Some(at);
         }
         self.keyring.retire_if_due(now);
         let (serial, registry_version) = self.cache.peek(id, bytes)?;
+        self.evaluated.is_new(serial).then_some(())?;
+        let bound = match whole.is_none().then(|| self.cache.paged(id, bytes)).flatten() {
+            Some(paged) => Some(self.bind(now, paged, cue)?),
+            None => None,
+        };
+        let (slot, is_poll) = match cue {
+            Cue::Ask(asker, _) => (asker.via.slot(), false),
+            Cue::Poll(polled) => (polled.slot, true),
+        };
         let checks = match self.uplinks.get_mut(slot) {
             _ if is_poll => &mut self.segment.as_mut()?.checks,
             Some(uplink) => &mut uplink.checks,
@@ -542,8 +606,9 @@ impl Agent {
         let has_same_key = self.keyring.iter().last().map(|it| it.keys.fleet_key) == self.swept_by;
         let is_current = registry_version >= self.swept_version
             && (has_same_key || registry_version >= self.credentials.store_config.version);
-        (self.evaluated.is_new(serial) && checks.allows(now, is_current)).then_some(())?;
-        let Some(opened) = self.cache.open(id, bytes, &self.keyring) else {
+        checks.allows(now, is_current).then_some(())?;
+        let Some(opened) = self.cache.open(id, (bytes, whole.or(bound.as_ref())), &self.keyring)
+        else {
             checks.note_failure(now, is_current);
             if !is_poll && self.is_newer(registry_version) {
                 self.keyring.missing_keys = self.keyring.missing_keys.max(Some(MissingKeys::Swept));
@@ -674,8 +739,10 @@ impl Agent {
         let (agent, poll) =
             (self.credentials.agent, Poll { sweep, part: self.place().0, relay, attempt, wanted });
         let key = self.keys(open)?.lan;
-        let sweep = &open.opened.signed.bytes;
-        out.write(segment.subnet.broadcast, POLL_COPIES, |buffer| match open.values.is_empty() {
+        let (signed, to) = (&open.opened.signed, segment.subnet.broadcast);
+        self.broadcast_pages((signed, key), attempt, to, out);
+        let sweep = &signed.bytes;
+        out.write(to, POLL_COPIES, |buffer| match signed.sweep.receipt_words() == 0 {
             true => key.write(buffer, Kind::Poll, agent.0, &poll, sweep),
             false => {
                 let more = More::default().with(Poll::TAKES_FINGERPRINTS, &());
@@ -727,6 +794,7 @@ impl Agent {
             .chain(self.greet_at())
             .chain(self.direct.wake_at())
             .chain([self.content.wake_at()])
+            .chain(self.binder.wake_at())
             .fold(self.idle_at, Time::min);
     }
 }
@@ -748,6 +816,7 @@ impl Node for Agent {
             }
             Kind::ToAgent => self.take_from_relay(now, frame, out),
             Kind::Poll => self.take_poll(now, from, frame, out),
+            Kind::PageOnLan => self.take_page_from_lan(now, from, frame),
             Kind::ToCollector => self.take_for_collection(now, frame, out),
             Kind::Call | Kind::ToSource => {
                 self.take_content_from_lan(now, from, frame, out).and(None)
@@ -761,6 +830,7 @@ impl Node for Agent {
     }
 
     fn wake(&mut self, now: Time, out: &mut Outbox) {
+        self.wake_paged(now, out);
         for at in 0..self.collections.len() {
             if self.collections[at].due.is_some_and(|due| due <= now) {
                 match self.collections[at].step(now) {

@@ -7,6 +7,7 @@ mod elsewhere;
 mod job;
 mod loss;
 mod neighbours;
+mod paging;
 mod receipts;
 mod stores;
 mod sweep;
@@ -33,6 +34,7 @@ use self::{
 };
 use crate::{
     Node, Outbox, Time,
+    binder::{Binder, Due},
     content::{Client, Supply},
     replay_window::{ReplayWindow, is_same_run, least_needed},
     tuning::TUNING,
@@ -65,6 +67,8 @@ pub struct Relay {
     stores: Stores,
     departed: Departed,
     supply: Supply,
+    /// Holds the datagrams of orders whose sweep lacks pages.
+    binder: Binder<Above, Vec<u8>>,
     /// Oldest first.
     sweeps: VecDeque<RelayedSweep>,
     /// The sweeps that are over, and whose late receipts still go up. Oldest first.
@@ -96,6 +100,7 @@ impl Relay {
             stores,
             departed: Departed::default(),
             supply: Supply::new(seed),
+            binder: Binder::default(),
             sweeps: VecDeque::new(),
             listening: VecDeque::new(),
             seen: ReplayWindow::default(),
@@ -187,7 +192,14 @@ impl Relay {
         self.seen = ReplayWindow::from_bytes(saved);
     }
 
-    fn take_down(&mut self, now: Time, frame: Frame<'_>, out: &mut Outbox) -> Option<()> {
+    /// `whole` is the sweep that the datagram has waited for.
+    fn take_down(
+        &mut self,
+        now: Time,
+        frame: Frame<'_>,
+        whole: Option<&SignedSweep>,
+        out: &mut Outbox,
+    ) -> Option<()> {
         self.neighbours.sender(frame)?;
         let message = self.neighbours.open_down(frame);
         self.saw_unknown_key |=
@@ -197,7 +209,7 @@ impl Relay {
                 let at = match find(&self.sweeps, sweep) {
                     Some(at) => at,
                     None => {
-                        let signed = SignedSweep::parse(sweep, frame.sweep)?;
+                        let signed = whole.cloned().or_else(|| self.read(now, sweep, frame))?;
                         self.seen.is_new(signed.sweep.serial).then_some(())?;
                         let (version, order) = (signed.sweep.registry_version, orders.first()?);
                         self.within_limit(now, frame, version, |it| it.open(now, signed, order))?
@@ -206,6 +218,8 @@ impl Relay {
                 let sender = self.sweeps[at].obey(Above::of(frame), &orders)?;
                 self.take_orders(now, at, sender, orders.into_owned(), out);
             }
+            Down::Page(page) if find(&self.sweeps, page.sweep).is_some() => {}
+            Down::Page(page) => self.binder.take(now, Above::of(frame), page),
             Down::Announcement(announcement) => {
                 let version = announcement.registry_version;
                 (version > self.announced_version).then_some(())?;
@@ -224,6 +238,17 @@ impl Relay {
         }
         self.neighbours.sender(frame)?.last_mac = frame.mac;
         Some(())
+    }
+
+    /// The sweep that comes with some orders. They wait if it lacks pages.
+    fn read(&mut self, now: Time, id: SweepId, frame: Frame<'_>) -> Option<SignedSweep> {
+        let (above, Some(signed)) = (Above::of(frame), SignedSweep::parse(id, frame.sweep)) else {
+            return self.binder.keep((Above::of(frame), id), frame.datagram.into()).and(None);
+        };
+        match signed.imprint() {
+            Some(_) => self.binder.bind(now, (above, signed), (frame.datagram.into(), false)),
+            None => Some(signed),
+        }
     }
 
     /// Checks something that was signed in this version of the registry, unless too much that the
@@ -311,7 +336,7 @@ impl Relay {
                 && seen.insert(order.mac)
         });
         let (own_orders, others) = orders.into_iter().partition(ends_here);
-        sweep.pass_down((sender, own), others, &self.neighbours, out);
+        sweep.pass_down(now, (sender, own), others, &self.neighbours, out);
         own_orders.into_iter().for_each(|order| _ = self.carry_out(now, at, order));
     }
 
@@ -477,7 +502,7 @@ fn find(sweeps: &VecDeque<RelayedSweep>, id: SweepId) -> Option<usize> {
 impl Node for Relay {
     fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8], out: &mut Outbox) {
         Frame::parse(datagram).and_then(|frame| match frame.kind {
-            Kind::FromQuerier | Kind::FromParent => self.take_down(now, frame, out),
+            Kind::FromQuerier | Kind::FromParent => self.take_down(now, frame, None, out),
             Kind::FromChild => self.take_up(now, frame),
             Kind::FromAgent => self.take_from_agent(now, from, frame, out),
             _ => None,
@@ -487,6 +512,11 @@ impl Node for Relay {
     fn wake(&mut self, now: Time, out: &mut Outbox) {
         if std::mem::take(&mut self.has_new_keys) {
             self.stores.welcome_all(now, &self.view, out);
+        }
+        while let Some(Due::Whole(signed, waiting)) = self.binder.poll(now) {
+            for frame in waiting.iter().flat_map(|it| &it.1).filter_map(|it| Frame::parse(it)) {
+                self.take_down(now, frame, Some(&signed), out);
+            }
         }
         let relay = self.view.relay;
         let is_due = |due: Option<Time>| due.is_some_and(|due| due <= now);
@@ -529,7 +559,7 @@ impl Node for Relay {
         let sweeps =
             self.sweeps.iter().chain(&self.listening).flat_map(|it| [it.jobs_at, it.send_at]);
         sweeps
-            .chain([self.supply.wake_at()])
+            .chain([self.supply.wake_at(), self.binder.wake_at()])
             .flatten()
             .chain(self.has_new_keys.then_some(Time::default()))
             .min()

@@ -7,13 +7,14 @@ use tallyproof_sketch::{PerWitness, Report};
 
 use super::{
     job::Job,
-    neighbours::{Above, Neighbours},
+    neighbours::{Above, Link, Neighbours},
 };
 use crate::{
     Outbox, Time,
     replay_window::is_same_run,
+    tuning::TUNING,
     wire::{
-        Content, Down, Kind, LinkKey, MAX_COPIES, Mac, Order, Reply, Route, SignedSweep, Up,
+        Content, Down, Kind, LinkKey, MAX_COPIES, Mac, Order, Page, Reply, Route, SignedSweep, Up,
         WITNESSES_PER_REPORT, Work, split_to_fit,
     },
 };
@@ -47,6 +48,8 @@ pub struct RelayedSweep {
     verified: HashSet<blake3::Hash>,
     /// The rejected reports that have gone up. Only a querier can tell which of them name anybody.
     rejected: HashSet<(Route, blake3::Hash)>,
+    /// By child, when it may next be sent pages. One that has replied has them.
+    pages_at: BTreeMap<RelayId, Time>,
     /// By child, and by the parent or querier whose orders they were.
     quotas: BTreeMap<(RelayId, Above), Quota>,
     /// Replies that are waiting to go up, by the parent or querier that they are for.
@@ -70,6 +73,7 @@ impl RelayedSweep {
         let (jobs, orders, seen, verified, rejected, quotas, replies) = Default::default();
         Self {
             is_past: false,
+            pages_at: BTreeMap::new(),
             sweeper: (first_sweeper(&signed), 0),
             takeovers: 0,
             signed,
@@ -133,6 +137,7 @@ impl RelayedSweep {
     /// Passes each order to the next relay on its route.
     pub fn pass_down(
         &mut self,
+        now: Time,
         (above, own): (Above, RelayId),
         mut orders: Vec<Order>,
         links: &Neighbours,
@@ -146,6 +151,7 @@ impl RelayedSweep {
             };
             let quota = self.quotas.entry((RelayId(child.id), above)).or_default();
             orders.iter().for_each(|order| quota.grant(&order.task.work));
+            self.send_pages(now, own, child, out);
             for orders in split_to_fit(orders, self.signed.bytes.len()) {
                 let message = Down::Orders { sweep: self.signed.id(), orders: orders.into() };
                 out.write(
@@ -163,6 +169,26 @@ impl RelayedSweep {
                 );
             }
         }
+    }
+
+    /// A child that has nothing to report never shows that it has them, so the pauses grow.
+    fn send_pages(
+        &mut self,
+        now: Time,
+        own: RelayId,
+        child: &Link,
+        out: &mut Outbox,
+    ) -> Option<()> {
+        let count = Page::to_send(self.signed.imprint()?.needed(), TUNING.copies);
+        let due_at = self.pages_at.entry(RelayId(child.id)).or_default();
+        (*due_at <= now).then_some(())?;
+        *due_at = now + (now - self.arrived_at).max(TUNING.longest_pause);
+        for page in self.signed.draw_pages((own, now), count).map(Down::Page) {
+            out.write(child.address, 1, |buffer| {
+                child.key.write(buffer, Kind::FromParent, own.0, &page, &[]);
+            });
+        }
+        Some(())
     }
 
     pub fn has_quota(&self, child: RelayId) -> bool {
@@ -183,6 +209,7 @@ impl RelayedSweep {
         mut replies: Vec<Reply>,
         view: &RelayView,
     ) -> bool {
+        self.pages_at.entry(child).and_modify(|it| *it = Time::NEVER);
         replies.retain(|reply| self.admit(child, reply, view.relay).is_some());
         let is_verified = |verified: &HashSet<_>, reply: &Reply| match &reply.content {
             Content::Receipts { .. } | Content::Rejected { .. } | Content::Text { .. } => true,

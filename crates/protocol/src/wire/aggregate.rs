@@ -200,7 +200,7 @@ impl TryFrom<Packed> for Aggregate {
         };
         let (bare, fingerprints): (_, Vec<_>) = more.get(FINGERPRINTS).unwrap_or((seats, vec![]));
         let grouped = seats - bare;
-        let each = (fingerprints.len() / grouped.len().max(1)).clamp(1, Fingerprints::MAX);
+        let each = (fingerprints.len() / grouped.len().max(1)).clamp(1, Fingerprints::MAX_WORDS);
         let (bits, runs) =
             bits.split_at_checked((seats.len() * usize::from(width)).div_ceil(8)).ok_or(MISFIT)?;
         if u32::from(width) > u128::BITS || fingerprints.len() != each * grouped.len() {

@@ -20,8 +20,8 @@ pub enum Form {
 impl Form {
     pub const fn max_queries(self) -> usize {
         match self {
-            Self::Plain => Verdicts::MAX_QUERIES,
-            Self::Paged => u8::MAX as usize,
+            Self::Plain => Verdicts::FIRST,
+            Self::Paged => Verdicts::MAX_QUERIES,
         }
     }
 

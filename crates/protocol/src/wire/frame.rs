@@ -57,6 +57,8 @@ pub enum Kind {
     Farewell,
     /// The same message, from a querier that has saved it.
     FarewellSaved,
+    /// [`Page`](super::Page), broadcast on a segment by the collector with this ID.
+    PageOnLan,
 }
 
 impl Kind {
@@ -68,7 +70,7 @@ impl Kind {
     }
 
     pub fn is_broadcast(self) -> bool {
-        matches!(self, Self::Poll | Self::Call)
+        matches!(self, Self::Poll | Self::Call | Self::PageOnLan)
     }
 
     pub fn is_for_lan(self) -> bool {
@@ -85,6 +87,8 @@ pub struct Frame<'a> {
     /// The signed sweep, or nothing if the sender knows that the receiver already has it. Or a piece
     /// of content, which is signed too.
     pub sweep: &'a [u8],
+    /// All of it.
+    pub datagram: &'a [u8],
     /// The header and the message.
     authenticated: &'a [u8],
 }
@@ -101,6 +105,7 @@ impl<'a> Frame<'a> {
             id,
             mac,
             sweep,
+            datagram,
             authenticated,
         })
     }

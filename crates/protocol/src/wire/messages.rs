@@ -9,7 +9,8 @@ use tallyproof_registry::{Bytes, FleetKeys, PublicKey, RelayId, SecretKey, Signa
 use tallyproof_sketch::{Digest, PerWitness, QueryMask, Receipt, Report, Seal, Token, Witness};
 
 use super::{
-    Aggregate, Knock, LinkKey, Mac, More, PartId, Seats, SignedSweep, SweepId, Want, split_to_fit,
+    Aggregate, Knock, LinkKey, Mac, More, Page, PartId, Seats, SignedSweep, SweepId, Want,
+    split_to_fit,
 };
 
 /// The most witnesses that fit in one datagram.
@@ -37,6 +38,8 @@ pub enum Down<'a> {
     Announcement(Announcement),
     /// The relay sends this number back.
     Ping(u64),
+    /// Pages go ahead of a paged sweep's orders.
+    Page(Page),
 }
 
 /// The most that an order takes besides its witness requests.
@@ -166,6 +169,8 @@ pub enum ToAgent {
     Queued { relay: RelayId, stamp: u32, label: Bytes<8>, rest_ms: u32 },
     /// From a querier, if a knock shows that the agent has other addresses for the queriers.
     Queriers { registry_version: u32, addresses: Vec<std::net::SocketAddr> },
+    /// Pages go ahead of a paged sweep's request.
+    Page { relay: RelayId, page: Page },
 }
 
 /// From one run of an agent to any other with its key.
@@ -294,6 +299,12 @@ pub enum FromAgent {
         text: Vec<u8>,
         echo: Stamp,
     },
+    /// It cannot read the sweep without this many more pages.
+    Short {
+        sweep: SweepId,
+        pages: u8,
+        echo: Stamp,
+    },
 }
 
 /// From a relay to the relay or querier above it. A querier reads its aggregates as `Packed`.
@@ -359,6 +370,7 @@ impl FromAgent {
         match *self {
             Self::Receipt { sweep, echo, .. }
             | Self::Witness { sweep, echo, .. }
+            | Self::Short { sweep, echo, .. }
             | Self::Text { sweep, echo, .. } => Some((sweep, Some(echo))),
             Self::Collected { sweep, echo, .. } => Some((sweep, echo)),
             _ => None,

@@ -8,6 +8,7 @@ mod fill;
 mod frame;
 mod messages;
 mod moved;
+mod pages;
 mod prompt;
 mod questions;
 mod rounds;
@@ -28,9 +29,10 @@ pub use messages::{
     Up, WITNESSES_PER_REPORT, WitnessRequest, Work, split_requests, witnesses_per_report,
 };
 pub use moved::MovedStore;
+pub use pages::{Imprint, Page, Pages, Unbound};
 pub use prompt::{Errand, Prompt};
 pub use questions::{Contents, MAX_PACKED_BYTES, QuestionText};
 pub use rounds::MAX_TAKEOVERS;
 pub use seats::{PartId, Seats};
-pub use sweep::{Extent, SignedSweep, Sweep, SweepId};
+pub use sweep::{Extent, Paged, SignedSweep, Sweep, SweepId};
 pub use tallyproof_sketch::More;

@@ -7,7 +7,7 @@
 use miniz_oxide::{deflate::compress_to_vec, inflate::decompress_to_vec_with_limit};
 use serde::{Deserialize, Serialize};
 use tallyproof_registry::Bytes;
-use tallyproof_sketch::{AskOptions, Fingerprints, ListVersion, Verdicts};
+use tallyproof_sketch::{AskOptions, Fingerprints, ListVersion};
 
 use super::{
     Form, More, Prompt,
@@ -32,8 +32,14 @@ pub const HEX_RUN: usize = 32;
 const END: u8 = 0xff;
 const LIST: u8 = 0xfd;
 
+/// In a paged sweep, this stands for the next [`HEX_RUN`] digits of the hashes.
+const HEX: u8 = 0xfe;
+
 /// The extension that has each [`GroupBy`]. An agent that skips it answers the plain question.
 const GROUP_BY: u8 = 1;
+
+/// The extension that has the hashes as bytes, in DEFLATE in case questions share some.
+const HASHES: u8 = 2;
 
 const BEST_COMPRESSION: u8 = 9;
 
@@ -100,12 +106,12 @@ impl QuestionText {
     }
 }
 
-/// Whether one sweep can carry all of these, whatever its hint.
+/// Whether a plain sweep can carry all of these, whatever its hint.
 pub fn fit_plainly(prompts: &[&Prompt]) -> bool {
-    prompts.len() <= Verdicts::MAX_QUERIES
+    prompts.len() <= Form::Plain.max_queries()
         && grouped(prompts) <= Fingerprints::MAX
         && text(prompts).len() <= Form::Plain.max_text_bytes()
-        && pack(prompts, Hint::LONGEST, |_| Tag::default()).len() <= MAX_PACKED_BYTES
+        && pack(prompts, Hint::LONGEST, |_| Tag::default(), Form::Plain).len() <= MAX_PACKED_BYTES
 }
 
 /// No fewer than a prompt takes uncompressed, with its separators, tags and positions.
@@ -118,37 +124,44 @@ pub fn grouped(prompts: &[&Prompt]) -> usize {
     prompts.iter().filter(|it| it.options.needs_fingerprints()).count()
 }
 
-pub fn encode(Contents { prompts, hint, definitions }: Contents<'_>) -> Vec<u8> {
-    pack(prompts, hint, |text| definitions.tag(text))
+pub fn encode(Contents { prompts, hint, definitions }: Contents<'_>, form: Form) -> Vec<u8> {
+    pack(prompts, hint, |text| definitions.tag(text), form)
 }
 
-fn pack(prompts: &[&Prompt], hint: Hint, tag: impl Fn(&str) -> Tag) -> Vec<u8> {
+fn pack(prompts: &[&Prompt], hint: Hint, tag: impl Fn(&str) -> Tag, form: Form) -> Vec<u8> {
     let errand =
         |(at, it): (u8, &&Prompt)| Some((at, postcard::to_stdvec(it.errand.as_ref()?).ok()?));
     let tag_of = |text: &str| has_tag(text).then(|| tag(text));
-    let group_by = Vec::from_iter((0..).zip(prompts).filter_map(|(query, it)| {
+    let group_by = Vec::from_iter((0..=u8::MAX).zip(prompts).filter_map(|(query, it)| {
         it.options.asked_group_by().map(|text| GroupBy { query, text, tag: tag_of(text) })
     }));
     let more = More::default().with_any(GROUP_BY, Some(group_by).filter(|it| !it.is_empty()));
+    let (text, hashes) = match form {
+        Form::Plain => (text(prompts), Vec::new()),
+        Form::Paged => take_out_hashes(&text(prompts)),
+    };
+    let hashes = (!hashes.is_empty()).then(|| compress_to_vec(&hashes, BEST_COMPRESSION));
+    let more = more.with_any(HASHES, hashes);
     let packed = Packed {
         hint,
-        deflated: compress_to_vec(&text(prompts), BEST_COMPRESSION),
+        deflated: compress_to_vec(&text, BEST_COMPRESSION),
         tags: prompts.iter().filter_map(|it| tag_of(&it.expression)).collect(),
-        errands: (0..).zip(prompts).filter_map(errand).collect(),
-        terms: (0..).zip(prompts).filter_map(Terms::of).collect(),
+        errands: (0..=u8::MAX).zip(prompts).filter_map(errand).collect(),
+        terms: (0..=u8::MAX).zip(prompts).filter_map(Terms::of).collect(),
     };
     let mut bytes = postcard::to_stdvec(&(packed, more)).expect("bytes always encode");
     bytes.resize(bytes.len().next_multiple_of(PADDING_BYTES).max(2 * PADDING_BYTES), 0);
     bytes
 }
 
-pub fn decode(bytes: &[u8]) -> Option<(Vec<QuestionText>, Hint)> {
+pub fn decode(bytes: &[u8], form: Form) -> Option<(Vec<QuestionText>, Hint)> {
     let (Packed { hint, deflated, tags, errands, terms }, more) = More::after(bytes)?;
     let group_by: Vec<GroupBy<'_>> = more.get(GROUP_BY).unwrap_or_default();
-    let (text, mut tags) = (
-        decompress_to_vec_with_limit(&deflated, Form::Plain.max_text_bytes()).ok()?,
-        tags.into_iter(),
-    );
+    let inflate = |bytes| decompress_to_vec_with_limit(bytes, form.max_text_bytes()).ok();
+    let hashes = more.get(HASHES).map_or(Some(Vec::new()), inflate)?;
+    let text = put_back_hashes(&inflate(&deflated)?, &hashes)?;
+    (text.len() <= form.max_text_bytes()).then_some(())?;
+    let mut tags = tags.into_iter();
     let question = |(at, bytes): (usize, &[u8])| {
         let mut names = bytes.split(|&it| it == LIST);
         let expression = String::from_utf8(names.next()?.into()).ok()?;
@@ -193,6 +206,28 @@ fn text(prompts: &[&Prompt]) -> Vec<u8> {
     text
 }
 
+/// DEFLATE alone takes over a tenth more for them.
+fn take_out_hashes(mut text: &[u8]) -> (Vec<u8>, Vec<u8>) {
+    let (mut words, mut hashes) = (Vec::new(), Vec::new());
+    let is_digit = |it: &u8| matches!(it, b'0'..=b'9' | b'a'..=b'f');
+    while let Some(&next) = text.first() {
+        let run = text.get(..HEX_RUN).filter(|it| it.iter().all(is_digit));
+        hashes.extend(run.and_then(|it| hex::decode(it).ok()).unwrap_or_default());
+        words.push(run.map_or(next, |_| HEX));
+        text = &text[run.map_or(1, <[u8]>::len)..];
+    }
+    (words, hashes)
+}
+
+fn put_back_hashes(words: &[u8], hashes: &[u8]) -> Option<Vec<u8>> {
+    let (mut words, mut hashes) = (words.split(|&it| it == HEX), hashes.chunks(HEX_RUN / 2));
+    let mut text = words.next()?.to_vec();
+    for next in words {
+        text.extend(hex::encode(hashes.next()?).bytes().chain(next.iter().copied()));
+    }
+    Some(text)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -216,8 +251,8 @@ mod tests {
             prompt(Some("y in lists.b"), Some(0), vec![list("a", 253), list("b", 254)]),
             prompt(Some("y"), Some(604_800), vec![]),
         ];
-        let bytes = pack(&prompts.each_ref(), Default::default(), |_| Tag::default());
-        assert!(decode(&bytes).unwrap().0.into_iter().map(|it| it.prompt).eq(prompts));
+        let bytes = pack(&prompts.each_ref(), Default::default(), |_| Tag::default(), Form::Plain);
+        assert!(decode(&bytes, Form::Plain).unwrap().0.into_iter().map(|it| it.prompt).eq(prompts));
     }
 
     #[test]
@@ -228,23 +263,26 @@ mod tests {
             Prompt::new("indicators['bc']", by("store")),
         ];
         let plain = grouped.each_ref().map(|it| Prompt::from(&*it.expression));
-        let [grouped, plain] = [grouped, plain]
-            .map(|all| pack(&all.each_ref(), Hint::default(), |it| [it.len() as u8; 4]));
-        let tags = Vec::from_iter(decode(&grouped).unwrap().0.iter().map(|it| it.tags));
+        let [grouped, plain] = [grouped, plain].map(|all| {
+            pack(&all.each_ref(), Hint::default(), |it| [it.len() as u8; 4], Form::Plain)
+        });
+        let tags =
+            Vec::from_iter(decode(&grouped, Form::Plain).unwrap().0.iter().map(|it| it.tags));
         assert_eq!(tags, [[None, Some([15; 4])], [Some([16; 4]), None]]);
 
         let known = postcard::to_stdvec(&postcard::from_bytes::<Packed>(&grouped).unwrap());
-        assert_eq!(decode(&known.unwrap()), decode(&plain));
+        assert_eq!(decode(&known.unwrap(), Form::Plain), decode(&plain, Form::Plain));
     }
 
     #[test]
     fn an_errand_of_a_later_release_spoils_only_its_own_question() {
         let errand = Prompt::with_errand("true", crate::Errand::Why([0; 16]));
         let prompts = [&errand, &errand, &"true // why".into()];
-        let bytes = pack(&prompts, Hint::default(), |_| Tag::default());
+        let bytes = pack(&prompts, Hint::default(), |_| Tag::default(), Form::Plain);
         let mut packed: Packed = postcard::from_bytes(&bytes).unwrap();
         packed.errands[0].1 = vec![100, 1, 2];
-        let (texts, _) = decode(&postcard::to_stdvec(&(packed, "a new field")).unwrap()).unwrap();
+        let (texts, _) =
+            decode(&postcard::to_stdvec(&(packed, "a new field")).unwrap(), Form::Plain).unwrap();
         assert_eq!(
             Vec::from_iter(texts.iter().map(|it| it.has_unknown_errand)),
             [true, false, false]

@@ -1,15 +1,26 @@
+use std::{
+    hash::{Hash, Hasher},
+    sync::Arc,
+};
+
 use chacha20::{ChaCha20, KeyIvInit, cipher::StreamCipher};
 use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
 use tallyproof_registry::{Bytes, PublicKey, Registry, Secret, SecretKey};
-use tallyproof_sketch::{Digest, Fingerprint, Fingerprints, Query, Report, Serial, Verdicts};
+use tallyproof_sketch::{
+    Ciphertext, Digest, Fingerprint, Fingerprints, Query, Report, Serial, Verdicts,
+};
 
-use super::{Contents, Hint, More, MovedStore, Prompt, QuestionText, questions};
+use super::{
+    Contents, Form, Hint, Imprint, More, MovedStore, Page, Pages, Prompt, QuestionText, questions,
+};
 
 const DOMAIN: &[u8] = b"tallyproof sweep v5";
 
 /// The numbers of a sweep's extensions.
 const EXTENT: u8 = 1;
 const GROUPED: u8 = 2;
+const IMPRINT: u8 = 3;
 
 /// A nonce starts with a date, which only agents of earlier releases read. See journal/handover.md.
 const DATE_BYTES: usize = size_of::<u32>();
@@ -32,10 +43,22 @@ pub struct Sweep {
     pub queries: u8,
     pub moved: Vec<MovedStore>,
     /// The questions, compressed and encrypted for the agents. The signature covers them.
+    ///
+    /// To an agent that cannot read pages, a paged sweep has one question, which does not compile. Its
+    /// receipt then shows that it is running and too old.
     pub questions: Vec<u8>,
     /// How many of the queries have a fingerprint in each receipt. It travels in an extension.
     #[serde(skip)]
     pub grouped: u8,
+    #[serde(skip)]
+    pub paged: Option<Paged>,
+}
+
+/// The questions of a sweep that has no room for them. Only the imprint travels with it, in an extension.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Paged {
+    imprint: Imprint,
+    pages: Option<Arc<Pages>>,
 }
 
 /// How many hosts and relays a sweep's registry has IDs for. Relays may hold a later version, or one that
@@ -68,11 +91,12 @@ pub struct SignedSweep {
 }
 
 impl Sweep {
-    /// Whether one sweep can carry all of these.
+    /// Whether a plain sweep can carry all of these.
     pub fn can_carry(prompts: &[&Prompt]) -> bool {
         questions::fit_plainly(prompts)
     }
 
+    /// It is plain if the prompts allow that. They must fit a [`Fill`](super::Fill).
     pub fn new(
         serial: Serial,
         registry_version: u32,
@@ -88,10 +112,23 @@ impl Sweep {
             nonce,
             queries: contents.prompts.len() as u8,
             moved: Vec::new(),
-            questions: questions::encode(contents),
+            questions: Vec::new(),
             grouped: questions::grouped(contents.prompts) as u8,
+            paged: None,
         };
-        sweep.questions = sweep.apply_keystream(question_secret);
+        let seal = |contents: Contents<'_>, form| {
+            sweep.apply_keystream(question_secret, questions::encode(contents, form), form)
+        };
+        (sweep.questions, sweep.paged) = if Self::can_carry(contents.prompts) {
+            (seal(contents, Form::Plain), None)
+        } else {
+            let pages = Pages::new(sweep.queries, seal(contents, Form::Paged));
+            let unreadable = Contents { prompts: &[&Prompt::default()], ..contents };
+            (
+                seal(unreadable, Form::Plain),
+                Some(Paged { imprint: pages.imprint(), pages: Some(pages) }),
+            )
+        };
         sweep
     }
 
@@ -105,23 +142,49 @@ impl Sweep {
         self.queries.into()
     }
 
+    pub fn form(&self) -> Form {
+        if self.paged.is_some() { Form::Paged } else { Form::Plain }
+    }
+
     /// The width of each host's ciphertext.
     pub fn receipt_bits(&self) -> usize {
-        2 * self.queries() + 8 * size_of::<Fingerprint>() * usize::from(self.grouped)
+        Verdicts::bits(self.queries()) + 8 * size_of::<Fingerprint>() * usize::from(self.grouped)
+    }
+
+    /// How many words of eight bytes follow the first verdicts in a receipt.
+    pub fn receipt_words(&self) -> usize {
+        usize::from(self.grouped) + Verdicts::words(self.queries())
+    }
+
+    /// The widest form that this ciphertext's agent reads. It is wider than the verdicts that an older
+    /// agent gives, unless a plain sweep is so full that it has no room for that.
+    pub fn form_read_by(&self, text: Ciphertext) -> Option<Form> {
+        let beyond = text.verdicts.checked_shr(2 * u32::from(self.plain_queries()))?;
+        Some(if beyond == 0 { Form::Plain } else { Form::Paged })
+    }
+
+    fn plain_queries(&self) -> u8 {
+        if self.paged.is_some() { 1 } else { self.queries }
     }
 
     pub fn decrypt(&self, question_secret: &Secret) -> Option<(Vec<QuestionText>, Hint)> {
-        questions::decode(&self.apply_keystream(question_secret))
-            .filter(|(all, _)| all.len() == self.queries())
+        let sealed = match &self.paged {
+            Some(paged) => paged.pages.as_ref()?.text(),
+            None => &self.questions,
+        };
+        questions::decode(
+            &self.apply_keystream(question_secret, sealed.into(), self.form()),
+            self.form(),
+        )
+        .filter(|(all, _)| all.len() == self.queries())
     }
 
-    /// Each sweep has a key of its own, so the cipher's nonce can be fixed.
-    fn apply_keystream(&self, secret: &Secret) -> Vec<u8> {
+    /// Each sweep has a key of its own, so the cipher's nonce need only tell its two texts apart.
+    fn apply_keystream(&self, secret: &Secret, mut bytes: Vec<u8>, form: Form) -> Vec<u8> {
         let unique =
             postcard::to_stdvec(&(self.serial, self.nonce)).expect("numbers always encode");
-        let (key, mut bytes): ([u8; 32], _) =
-            (blake3::keyed_hash(&secret.0, &unique).into(), self.questions.clone());
-        ChaCha20::new(&key.into(), &[0; 12].into()).apply_keystream(&mut bytes);
+        let key: [u8; 32] = blake3::keyed_hash(&secret.0, &unique).into();
+        ChaCha20::new(&key.into(), &[form as u8; 12].into()).apply_keystream(&mut bytes);
         bytes
     }
 
@@ -138,9 +201,11 @@ impl Sweep {
         let extent = extent.filter(|_| room >= MovedStore::MAX_BYTES + Extent::MAX_BYTES);
         let grouped = Some(self.grouped).filter(|&it| it > 0);
         let more = More::default().with_any(EXTENT, extent).with_any(GROUPED, grouped);
+        let more = more.with_any(IMPRINT, self.paged.as_ref().map(|it| it.imprint));
+        let sent = Self { queries: self.plain_queries(), ..self.clone() };
         let bytes = match more.0.is_empty() {
-            true => postcard::to_stdvec(&self),
-            false => postcard::to_stdvec(&(&self, more)),
+            true => postcard::to_stdvec(&sent),
+            false => postcard::to_stdvec(&(sent, more)),
         };
         let mut bytes = bytes.expect("a sweep always encodes");
         bytes.extend(fleet.sign(&[DOMAIN, &bytes].concat()).0);
@@ -149,15 +214,64 @@ impl Sweep {
 }
 
 impl SignedSweep {
-    /// `None` unless `bytes` are the sweep that has this ID.
+    /// `None` unless `bytes` are the sweep that has this ID. A paged one then lacks its pages.
     pub fn parse(id: SweepId, bytes: &[u8]) -> Option<Self> {
         let (sweep, more) = More::after(bytes.split_last_chunk::<64>()?.0)?;
-        let sweep = Sweep { grouped: more.get(GROUPED).unwrap_or(0), ..sweep };
-        let fits = sweep.queries() <= Verdicts::MAX_QUERIES
+        let imprint = more.get::<Imprint>(IMPRINT);
+        let sweep: Sweep = Sweep { grouped: more.get(GROUPED).unwrap_or(0), ..sweep };
+        let sweep = Sweep {
+            queries: imprint.map_or(sweep.queries, |it| it.queries),
+            paged: imprint.map(|imprint| Paged { imprint, pages: None }),
+            ..sweep
+        };
+        let fits = imprint.map_or(sweep.queries() <= Verdicts::FIRST, Imprint::is_sound)
             && usize::from(sweep.grouped) <= Fingerprints::MAX;
         let digest = Bytes(blake3::hash(bytes).into());
         let signed = Self { sweep, digest, bytes: bytes.to_vec(), extent: more.get(EXTENT) };
         (fits && signed.id() == id).then_some(signed)
+    }
+
+    /// All of it, for another querier.
+    pub fn to_copy(&self) -> Vec<u8> {
+        let text = self.pages().map_or(&[][..], |it| it.text());
+        postcard::to_stdvec(&(&self.bytes, text)).expect("bytes always encode")
+    }
+
+    pub fn from_copy(id: SweepId, copy: &[u8]) -> Option<Self> {
+        let (bytes, text): (&[u8], Vec<u8>) = postcard::from_bytes(copy).ok()?;
+        let mut signed = Self::parse(id, bytes)?;
+        if let Some(imprint) = signed.imprint() {
+            signed.set_pages(imprint.check(text)?);
+        }
+        Some(signed)
+    }
+
+    /// `None` for a plain sweep.
+    pub fn imprint(&self) -> Option<Imprint> {
+        self.sweep.paged.as_ref().map(|it| it.imprint)
+    }
+
+    pub fn pages(&self) -> Option<&Arc<Pages>> {
+        self.sweep.paged.as_ref()?.pages.as_ref()
+    }
+
+    pub(crate) fn set_pages(&mut self, pages: Arc<Pages>) {
+        self.sweep.paged = Some(Paged { imprint: pages.imprint(), pages: Some(pages) });
+    }
+
+    /// The fewest pages with which it can be read.
+    pub fn pages_needed(&self) -> usize {
+        self.imprint().map_or(0, Imprint::needed)
+    }
+
+    /// So many of its pages, if it has any. Another `lot` nearly always draws others.
+    pub fn draw_pages(&self, lot: impl Hash, count: usize) -> impl Iterator<Item = Page> {
+        self.pages().into_iter().flat_map(move |pages| {
+            let mut hasher = SipHasher13::new();
+            lot.hash(&mut hasher);
+            let first = hasher.finish() as u16;
+            (0..count as u16).map(move |n| pages.page(self.id(), first.wrapping_add(n)))
+        })
     }
 
     pub fn is_by(&self, fleet: &PublicKey) -> bool {
@@ -193,7 +307,8 @@ mod tests {
 
     use super::*;
     use crate::wire::{
-        Definitions, Method, Order, PartId, Task, Turn, WitnessRequest, Work, fits, split_requests,
+        Definitions, Fill, Method, Order, PartId, Task, Turn, WitnessRequest, Work, fits,
+        split_requests,
     };
 
     const SECRET: Secret = Bytes([1; 32]);
@@ -230,11 +345,61 @@ mod tests {
     #[test]
     fn text_that_inflates_beyond_the_limit_is_neither_sent_nor_read() {
         let longest = Prompt::from(&*"x".repeat(MAX_EXPRESSION_BYTES));
-        for (count, is_allowed) in [(10, true), (11, false)] {
-            let questions = vec![&longest; count];
-            assert_eq!(Sweep::can_carry(&questions), is_allowed);
-            assert_eq!(sweep(&questions).decrypt(&SECRET).is_some(), is_allowed);
+        for (form, most) in [(Form::Plain, 10), (Form::Paged, 53)] {
+            let mut fill = Fill::new(form);
+            while fill.add(&longest) {}
+            assert!(fill.len() <= most);
+            for count in [most, most + 1] {
+                let (prompts, definitions) = (&vec![&longest; count], &Definitions::default());
+                let bytes = questions::encode(Contents { prompts, hint: HINT, definitions }, form);
+                assert_eq!(questions::decode(&bytes, form).is_some(), count == most);
+                assert_eq!(Sweep::can_carry(prompts), count == 10);
+            }
         }
+    }
+
+    fn hashes(question: usize) -> Prompt {
+        let hash = |n| format!("'{}' in files", blake3::hash(&[question as u8, n]));
+        Prompt::from(&*Vec::from_iter((0..9).map(hash)).join(" || "))
+    }
+
+    #[test]
+    fn whatever_fills_a_sweep_comes_back_whole_from_a_copy_and_is_about_as_long_as_was_thought() {
+        let kinds: [fn(usize) -> Prompt; 4] = [
+            hashes,
+            |n| Prompt::from(&*format!("patch == '7.{n}' && '{}' in users", "ab".repeat(n % 40))),
+            |n| Prompt::from(&*noise(500 + n)),
+            |n| {
+                Prompt::with_errand(format!("indicators['{n}']"), crate::Errand::Why([n as u8; 16]))
+            },
+        ];
+        for (kind, form) in kinds.into_iter().flat_map(|it| [(it, Form::Plain), (it, Form::Paged)])
+        {
+            let (all, mut fill) = (Vec::from_iter((0..256).map(kind)), Fill::new(form));
+            let taken = Vec::from_iter(all.iter().filter(|it| fill.add(it)));
+            let sent = sweep(&taken).sign(&SecretKey::from_seed([3; 32]));
+            let read = SignedSweep::from_copy(sent.id(), &sent.to_copy()).unwrap();
+            let (texts, hint) = read.sweep.decrypt(&SECRET).unwrap();
+            assert!(texts.iter().map(|it| &it.prompt).eq(taken) && hint == HINT);
+            assert_eq!(read.sweep.form(), form);
+            assert!(sent.pages().is_none_or(|it| it.text().len() < 3 * fill.bytes()));
+        }
+    }
+
+    #[test]
+    fn a_hash_in_a_paged_sweep_takes_little_more_than_its_bytes() {
+        let volley = Vec::from_iter((0..20).map(hashes));
+        let sent = sweep(&Vec::from_iter(&volley)).sign(&SecretKey::from_seed([3; 32]));
+        assert!(sent.pages().unwrap().text().len() < 20 * 9 * 33);
+    }
+
+    #[test]
+    fn to_an_older_agent_a_paged_sweep_is_one_question_that_fails() {
+        let sent = sweep(&[&"true".into(); 200]).sign(&SecretKey::from_seed([3; 32]));
+        let read: Sweep = postcard::from_bytes(&sent.bytes).unwrap();
+        let (texts, hint) = read.decrypt(&SECRET).unwrap();
+        assert_eq!((texts.len(), hint), (1, HINT));
+        assert!(tallyproof_question::Question::compile(&texts[0].prompt.expression).is_err());
     }
 
     #[test]

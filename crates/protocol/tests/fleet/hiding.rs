@@ -81,7 +81,7 @@ fn no_host_testifies_until_a_querier_has_its_receipt_and_no_relay_can_tell_what_
         match message {
             FromAgent::Receipt { receipt, .. } if heard.insert(from) => {
                 ciphertexts[usize::from(from < world.agent_port(400))]
-                    [receipt.ciphertext.verdicts as usize] += 1;
+                    [receipt.ciphertext.verdicts as usize % 4] += 1;
             }
             FromAgent::Witness { .. } => {
                 assert!(heard.contains(&from));

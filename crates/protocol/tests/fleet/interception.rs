@@ -213,6 +213,7 @@ impl World {
                 | Some(
                     FromAgent::Knock(_)
                     | FromAgent::Want(_)
+                    | FromAgent::Short { .. }
                     | FromAgent::Hello { .. }
                     | FromAgent::Greeting(_),
                 ) => sent.pass(out),

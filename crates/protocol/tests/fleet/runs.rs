@@ -145,7 +145,7 @@ fn runs_with_one_verdict_on_one_sweep_share_no_keystream_and_no_request_for_a_wi
         let [FromAgent::Receipt { receipt, .. }] = replies(run, &[receipt])[..] else {
             panic!("run {run} gave no receipt");
         };
-        ciphertexts[receipt.ciphertext.verdicts as usize] += 1;
+        ciphertexts[receipt.ciphertext.verdicts as usize % 4] += 1;
         assert!(tags.insert(receipt.tag));
     }
     assert!(ciphertexts.iter().all(|times| (30..100).contains(times)), "{ciphertexts:?}");

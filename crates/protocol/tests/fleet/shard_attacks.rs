@@ -82,7 +82,7 @@ fn the_querier_reads_a_datagram_without_unpacking_its_aggregates() {
     world.tick();
     let Receipt { ciphertext, tag, .. } = matching_receipt(&world.registry, &world.sweeps[0], 0);
     let replies = [vec![], vec![ciphertext.verdicts as u8]].map(|bits| {
-        let receipts = (Seats::only(0), 2_u8, bits, tag.to_be_bytes());
+        let receipts = (Seats::only(0), 3_u8, bits, tag.to_be_bytes());
         let content = Content::Receipts { part: part_of(0), receipts, readings: <_>::default() };
         Reply {
             more: Default::default(),

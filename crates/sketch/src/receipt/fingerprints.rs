@@ -3,7 +3,7 @@
 use sha2::{Digest as _, Sha256};
 use tallyproof_registry::{AgentId, Bytes};
 
-use super::{Purpose, QueryMask, ReceiptKey, Token};
+use super::{Purpose, QueryMask, ReceiptKey, Token, Verdicts};
 use crate::{Digest, values::HostValue};
 
 /// A hash of a value that is keyed by its query, so no value can be chosen beforehand to collide.
@@ -15,16 +15,17 @@ const PADDING_BYTES: usize = 32;
 const LENGTH_BYTES: usize = size_of::<u16>();
 
 /// One host's fingerprints, for the grouped queries of a sweep in their order. Where it does not
-/// match, it has zeros.
+/// match, it has zeros. In a receipt, any verdicts beyond the first 64 follow them as further words.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Fingerprints {
-    all: [Fingerprint; Self::MAX],
+    all: [Fingerprint; Self::MAX_WORDS],
     len: u8,
 }
 
 impl Fingerprints {
     /// The most grouped queries in one sweep.
     pub const MAX: usize = 8;
+    pub const MAX_WORDS: usize = Self::MAX + Verdicts::words(Verdicts::MAX_QUERIES);
 }
 
 impl std::ops::Deref for Fingerprints {
@@ -117,7 +118,7 @@ mod tests {
     use std::collections::HashSet;
 
     use super::*;
-    use crate::{Ciphertext, Verdicts};
+    use crate::Ciphertext;
 
     const AGENT: AgentId = AgentId(9);
     const ONE: Digest = Bytes([2; 32]);

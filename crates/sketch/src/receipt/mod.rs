@@ -19,13 +19,17 @@ pub use self::{
 };
 use crate::{Digest, Verdict};
 
+/// How many verdicts fill 64 bits.
+const PER_WORD: usize = 32;
+
 /// One host's verdicts on the queries of a sweep, two bits each, the first query lowest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Verdicts(u128);
+pub struct Verdicts([u64; 8]);
 
 /// A host's [`Verdicts`] and fingerprints, encrypted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Ciphertext {
+    /// The first 64. Fewer are followed by a set bit, the mark of an agent that can read pages.
     pub verdicts: u128,
     pub fingerprints: Fingerprints,
 }
@@ -38,10 +42,22 @@ impl From<u128> for Ciphertext {
 }
 
 impl Verdicts {
-    pub const MAX_QUERIES: usize = 64;
+    pub const MAX_QUERIES: usize = u8::MAX as usize;
+    /// So many have a field of their own in a receipt.
+    pub const FIRST: usize = 2 * PER_WORD;
+
+    /// How many words the verdicts beyond those take.
+    pub const fn words(queries: usize) -> usize {
+        queries.saturating_sub(Self::FIRST).div_ceil(PER_WORD)
+    }
+
+    /// What they all take in a receipt, with the mark.
+    pub fn bits(queries: usize) -> usize {
+        (2 * queries + 1).min(2 * Self::FIRST) + 2 * PER_WORD * Self::words(queries)
+    }
 
     pub fn get(self, query: usize) -> Verdict {
-        match (self.0 >> (2 * query)) & 3 {
+        match (self.0[query / PER_WORD] >> (2 * (query % PER_WORD))) & 3 {
             0 => Verdict::NoMatch,
             1 => Verdict::Match,
             2 => Verdict::Error,
@@ -52,9 +68,11 @@ impl Verdicts {
     /// Each verdict other than `NoMatch`, with its query. Most hosts have few.
     pub fn findings(mut self) -> impl Iterator<Item = (usize, Verdict)> {
         std::iter::from_fn(move || {
-            let query = (self.0 != 0).then(|| self.0.trailing_zeros() as usize / 2)?;
+            let word = self.0.iter().position(|&it| it != 0)?;
+            let within = self.0[word].trailing_zeros() as usize / 2;
+            let query = PER_WORD * word + within;
             let verdict = self.get(query);
-            self.0 &= !(3 << (2 * query));
+            self.0[word] &= !(3 << (2 * within));
             Some((query, verdict))
         })
     }
@@ -62,8 +80,11 @@ impl Verdicts {
 
 impl FromIterator<Verdict> for Verdicts {
     fn from_iter<I: IntoIterator<Item = Verdict>>(verdicts: I) -> Self {
-        let shifts = (0..Self::MAX_QUERIES).map(|query| 2 * query);
-        Self(shifts.zip(verdicts).map(|(shift, verdict)| (verdict as u128) << shift).sum())
+        let mut all = Self::default();
+        for (query, verdict) in (0..Self::MAX_QUERIES).zip(verdicts) {
+            all.0[query / PER_WORD] |= (verdict as u64) << (2 * (query % PER_WORD));
+        }
+        all
     }
 }
 
@@ -121,9 +142,14 @@ impl ReceiptKey {
         verdicts: Verdicts,
         fingerprints: &[Fingerprint],
     ) -> Receipt {
+        let [low, high, further @ ..] = verdicts.0;
+        let first =
+            self.apply_keystream(sweep, agent, queries, u128::from(high) << 64 | u128::from(low));
+        let further = further[..Verdicts::words(queries)].iter().map(|it| Bytes(it.to_be_bytes()));
+        let words = Fingerprints::from_iter(fingerprints.iter().copied().chain(further));
         let ciphertext = Ciphertext {
-            verdicts: self.apply_keystream(sweep, agent, queries, verdicts.0),
-            fingerprints: self.mask(sweep, agent, fingerprints),
+            verdicts: first | 1_u128.unbounded_shl(2 * queries as u32),
+            fingerprints: self.mask(sweep, agent, &words),
         };
         Receipt { ciphertext, tag: self.tag(sweep, agent, ciphertext), run: None }
     }
@@ -143,7 +169,16 @@ impl ReceiptKey {
         queries: usize,
         text: Ciphertext,
     ) -> Verdicts {
-        Verdicts(self.apply_keystream(sweep, agent, queries, text.verdicts))
+        let first = self.apply_keystream(sweep, agent, queries, text.verdicts);
+        let mut all = [first as u64, (first >> 64) as u64, 0, 0, 0, 0, 0, 0];
+        if queries > Verdicts::FIRST {
+            let words = self.mask(sweep, agent, &text.fingerprints);
+            let further = &words[words.len().saturating_sub(Verdicts::words(queries))..];
+            for (at, word) in (2..).zip(further) {
+                all[at] = u64::from_be_bytes(word.0) & used_bits(queries - PER_WORD * at) as u64;
+            }
+        }
+        Verdicts(all)
     }
 
     /// `queries` are those in which the agent is to testify.
@@ -170,7 +205,7 @@ impl ReceiptKey {
         let block = |n: usize| {
             u128::from(self.hash(sweep, agent, Purpose::Keystream, n as u128)) << (64 * n)
         };
-        let keystream: u128 = (0..(2 * queries).div_ceil(64)).map(block).sum();
+        let keystream: u128 = (0..queries.div_ceil(PER_WORD).min(2)).map(block).sum();
         (text ^ keystream) & used_bits(queries)
     }
 
@@ -206,11 +241,20 @@ mod tests {
     fn a_full_sweep_of_verdicts_comes_back_whole() {
         let all =
             [Verdict::Match, Verdict::Error, Verdict::NoMatch, Verdict::Lacking, Verdict::Error];
-        let all = all.into_iter().cycle().take(64);
-        let receipt = key().seal(&Bytes([2; 32]), AGENT, 64, all.clone().collect());
-        let opened = key().decrypt(&Bytes([2; 32]), AGENT, 64, receipt.ciphertext);
-        assert!((0..64).map(|query| opened.get(query)).eq(all.clone()));
-        assert!(opened.findings().eq(all.enumerate().filter(|it| it.1 != Verdict::NoMatch)));
+        for queries in 1..=Verdicts::MAX_QUERIES {
+            let (all, sweep) = (all.into_iter().cycle().take(queries), Bytes([2; 32]));
+            let fingerprints = &[Bytes([7; 8]); Fingerprints::MAX][..queries % 9];
+            let receipt =
+                key().seal_with(&sweep, AGENT, queries, all.clone().collect(), fingerprints);
+            let opened = key().decrypt(&sweep, AGENT, queries, receipt.ciphertext);
+            assert!((0..queries).map(|query| opened.get(query)).eq(all.clone()));
+            assert!(opened.findings().eq(all.enumerate().filter(|it| it.1 != Verdict::NoMatch)));
+            assert!(
+                key()
+                    .mask(&sweep, AGENT, &receipt.ciphertext.fingerprints)
+                    .starts_with(fingerprints)
+            );
+        }
     }
 
     #[test]
@@ -239,7 +283,7 @@ mod tests {
         let mut seen = [0; 4];
         for sweep in 0..=255 {
             let receipt = key().seal(&Bytes([sweep; 32]), AGENT, 1, Verdicts::default());
-            seen[receipt.ciphertext.verdicts as usize] += 1;
+            seen[receipt.ciphertext.verdicts as usize - 4] += 1;
         }
         assert!(seen.iter().all(|times| (40..90).contains(times)), "{seen:?}");
     }

@@ -7,11 +7,11 @@ use tallyproof_protocol::content::{Catalogue, Cover};
 use tallyproof_protocol::farewell::Farewell;
 use tallyproof_protocol::wire::{
     AGENT_VERSION, Aggregate, Announcement, Call, Contents, Definitions, Down, Errand, Frame,
-    FromAgent, Kind, LinkKey, Missing, MovedStore, Order, Poll, Pong, Prompt, QueriersHash, Seats,
-    Sweep, ToAgent, ToCollector, Up, VERSION,
+    FromAgent, Kind, LinkKey, Missing, MovedStore, Order, Page, Poll, Pong, Prompt, QueriersHash,
+    Seats, Sweep, ToAgent, ToCollector, Up, VERSION,
 };
 use tallyproof_registry::{AgentId, Bytes, RelayId, StoreId};
-use tallyproof_sketch::{AskOptions, Receipt, ReceiptKey, Verdict, values::HostValue};
+use tallyproof_sketch::{AskOptions, QueryMask, Receipt, ReceiptKey, Verdict, values::HostValue};
 
 use crate::examples::Examples;
 use crate::samples::Samples;
@@ -59,7 +59,17 @@ fn receipt_key() -> ReceiptKey {
     ReceiptKey::new(&key(1).number_secret(AgentId(7))).of_run(9)
 }
 
+/// As an agent that cannot read pages seals it.
+fn unmarked(mut receipt: Receipt, queries: usize) -> Receipt {
+    receipt.ciphertext.verdicts &= !1_u128.unbounded_shl(2 * queries as u32);
+    Receipt { tag: receipt_key().tag(&DIGEST, AgentId(7), receipt.ciphertext), ..receipt }
+}
+
 fn receipt(queries: usize) -> Receipt {
+    unmarked(marked_receipt(queries), queries)
+}
+
+fn marked_receipt(queries: usize) -> Receipt {
     let verdicts = [Verdict::Match, Verdict::NoMatch, Verdict::Error, Verdict::Lacking];
     let verdicts = verdicts.into_iter().cycle().take(queries).collect();
     receipt_key().seal(&DIGEST, AgentId(7), queries, verdicts)
@@ -76,6 +86,7 @@ fn add_messages(samples: &mut Samples, examples: &Examples, version: u8) {
             Kind::Poll => add_kind::<Poll>,
             Kind::ToCollector => add_kind::<ToCollector>,
             Kind::Pong => add_kind::<Pong>,
+            Kind::PageOnLan => add_kind::<Page>,
             Kind::Call => add_kind::<Call>,
             Kind::ToSource => add_kind::<Missing>,
             Kind::HuntRequest => add_secret_kind::<Request>,
@@ -114,6 +125,13 @@ where
 /// These choose their encoding by their contents, which `Examples` cannot see.
 fn add_packed_fields(samples: &mut Samples) {
     samples.postcard("seats as a bitmap", &Seats::from_iter((0..=255).step_by(3)));
+    for queries in [1, 255] {
+        samples
+            .postcard(format!("a marked receipt for {queries} queries"), &marked_receipt(queries));
+    }
+    let queries = QueryMask::from_iter([3, 200]);
+    samples.postcard("a set of queries beyond 64", &queries);
+    samples.bytes("its token", &receipt_key().token(&DIGEST, AgentId(7), queries).0);
     for queries in [1, 64] {
         for run in [None, Some(0x0102_0304)] {
             let name = format!("a receipt for {queries} queries, run {run:?}");
@@ -127,6 +145,7 @@ fn add_values(samples: &mut Samples) {
     let (fingerprints, verdicts) = ([value.fingerprint(&DIGEST); 2], [Verdict::Match; 2]);
     let grouped =
         key.seal_with(&DIGEST, AgentId(7), 2, verdicts.into_iter().collect(), &fingerprints);
+    let grouped = unmarked(grouped, 2);
     samples.postcard("a receipt with fingerprints", &grouped);
     let mut aggregate = Aggregate::single(3, receipt(2));
     assert!(aggregate.insert(70, grouped));
@@ -171,6 +190,15 @@ fn add_sweeps(samples: &mut Samples, examples: &Examples) {
     samples.bytes("a sweep with questions, one of them grouped", &signed.bytes);
     samples.bytes("that sweep's ID", &signed.id().0);
     samples.bytes("the digest of that sweep's second query", &signed.query(1).unwrap().digest().0);
+
+    let hashes = [1, 2].map(|it| format!("'{}' in files", hex::encode([it; 32])));
+    let hashes = Prompt::from(&*hashes.join(" || "));
+    let prompts = Vec::from_iter(prompts.into_iter().chain([&hashes; 70]));
+    let paged =
+        Sweep::new(examples.one(), 300, nonce, Contents { prompts: &prompts, ..contents }, &secret);
+    let paged = paged.sign(&fleet);
+    samples.bytes("a paged sweep", &paged.bytes);
+    samples.postcard("one of its pages", &paged.pages().unwrap().page(paged.id(), 300));
 }
 
 fn add_content(samples: &mut Samples, examples: &Examples) {

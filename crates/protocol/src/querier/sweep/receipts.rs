@@ -10,8 +10,11 @@ use tallyproof_sketch::{
 use crate::{
     Time,
     querier::{Topology, topology::Place},
-    wire::{Aggregate, Seats, SignedSweep, WitnessRequest},
+    wire::{Aggregate, Form, Seats, SignedSweep, WitnessRequest},
 };
+
+/// Sweeps are paged only while at most one host in so many cannot read that. As many may be unheard.
+const HOSTS_PER_OLD_AGENT: usize = 10_000;
 
 #[derive(Clone)]
 pub struct Receipts {
@@ -20,6 +23,10 @@ pub struct Receipts {
     heard: Vec<Seats>,
     /// Those of them that have come only over the path with no relay.
     pub bypassed: Vec<Seats>,
+    /// Those of them whose agents cannot read pages. In a paged sweep they fail every query.
+    old: Vec<Seats>,
+    /// How many have shown that theirs can.
+    marked: u64,
     /// The hosts that have given notice of being off, before the sweep or while unheard in it, by part.
     pub noticed: Vec<Seats>,
     /// The hosts that were away, and those that were cut off, when the sweep began, indexed by part.
@@ -60,6 +67,8 @@ struct Findings {
 pub struct Opened {
     pub part: usize,
     pub seats: Seats,
+    old: Seats,
+    marked: u64,
     hosts: Vec<(u8, AgentId)>,
     /// By query.
     findings: Vec<Findings>,
@@ -89,13 +98,25 @@ impl Opened {
             receipts.iter().map(|&(_, (agent, _, key), text)| key.tag(&sweep.digest, agent, text));
         (tags.fold(0, |all, tag| all ^ tag) == aggregate.tag).then_some(())?;
         let grouped = usize::from(sweep.sweep.grouped);
-        receipts.iter().all(|it| [0, grouped].contains(&it.2.fingerprints.len())).then_some(())?;
-        let mut fingerprints = Vec::new();
+        let words = |text| match sweep.sweep.form_read_by(text) {
+            Some(Form::Paged) => [sweep.sweep.receipt_words(); 2],
+            _ => [0, grouped],
+        };
+        receipts.iter().all(|it| words(it.2).contains(&it.2.fingerprints.len())).then_some(())?;
+        let (mut fingerprints, mut old, mut marked) = (Vec::new(), Seats::default(), 0);
         let (mut hosts, mut findings, mut other_runs) = (Vec::new(), Vec::new(), Vec::new());
         for (seat, (agent, run, key), text) in
             receipts.into_iter().filter(|it| !heard.contains(it.0))
         {
             let mut verdicts = key.decrypt(&sweep.digest, agent, queries, text);
+            let form = sweep.sweep.form_read_by(text);
+            marked += u64::from(form == Some(Form::Paged));
+            if form == Some(Form::Plain) {
+                old.insert(seat);
+                if sweep.sweep.form() == Form::Paged {
+                    verdicts = (0..queries).map(|_| Verdict::Error).collect();
+                }
+            }
             if run != known.run_with_leave(agent) {
                 other_runs.push((agent, run));
             }
@@ -106,12 +127,14 @@ impl Opened {
             note(&mut findings, seat, verdicts);
             hosts.push((seat, agent));
             fingerprints.extend(&*key.mask(&sweep.digest, agent, &text.fingerprints));
-            // An agent that is too old has sent none, and zeros say so.
+            // An agent that is too old has sent none, and zeros say so. Further words are verdicts.
             fingerprints.resize(grouped * hosts.len(), Fingerprint::default());
         }
         Some(Self {
             part,
             seats: aggregate.seats() - heard,
+            old,
+            marked,
             hosts,
             findings,
             fingerprints,
@@ -233,6 +256,8 @@ impl Receipts {
         Self {
             heard: nobody.clone(),
             bypassed: nobody.clone(),
+            old: nobody.clone(),
+            marked: 0,
             noticed: topology.seats_of(absences.switched_off.iter().copied()),
             away,
             dormant,
@@ -295,6 +320,8 @@ impl Receipts {
             known.lacking |= new.lacking;
         }
         self.heard[new.part] |= new.seats;
+        self.old[new.part] |= new.old;
+        self.marked += new.marked;
         if let Some(&(last, _)) = new.hosts.last().filter(|_| new.grouped() > 0) {
             self.grouped = new.grouped();
             self.fingerprints.resize_with(self.heard.len(), Arc::default);
@@ -307,6 +334,21 @@ impl Receipts {
         if !new.other_runs.is_empty() {
             Arc::make_mut(&mut self.other_runs).extend(new.other_runs.iter().copied());
         }
+    }
+
+    /// What later sweeps may be, going by the hosts that this one has heard. `None` if those may not
+    /// stand for the fleet.
+    pub fn form(&self) -> Option<Form> {
+        let (fleet, old) = (self.counts(), self.old.iter().map(|it| it.len()).sum::<usize>());
+        match old * HOSTS_PER_OLD_AGENT > fleet.running() as usize {
+            true => Some(Form::Plain),
+            false => (self.marked * 10 > fleet.running() * 9).then_some(Form::Paged),
+        }
+    }
+
+    /// The hosts whose agents cannot read pages.
+    pub fn old_agents(&self) -> impl Iterator<Item = AgentId> {
+        (0..self.old.len()).flat_map(|part| self.topology.agents(part, self.old[part]))
     }
 
     /// Whether relays may be hiding a fifth of the fleet, going by what they have yet to bring. While

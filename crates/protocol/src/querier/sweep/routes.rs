@@ -9,7 +9,7 @@ use crate::{
     Outbox,
     querier::{Topology, fleet_state::FleetState},
     tuning::TUNING,
-    wire::{Down, Kind, MAX_COPIES, Order, Route, SignedSweep, Task, split_to_fit},
+    wire::{Down, Kind, MAX_COPIES, Order, Page, Route, SignedSweep, Task, split_to_fit},
 };
 
 /// How many times a round crosses the network, over all its routes together.
@@ -21,6 +21,8 @@ pub struct Orders {
     queued: BTreeMap<RelayId, Vec<Order>>,
     /// The top relays that have replied, and so need not be sent the sweep again.
     pub informed: BTreeSet<RelayId>,
+    /// How many times each of the others has been sent orders.
+    calls: BTreeMap<RelayId, u32>,
     /// How many times the sweep has been resumed, and by whom at last.
     pub takeovers: u8,
     pub successor: Option<QuerierId>,
@@ -74,7 +76,8 @@ impl Orders {
     }
 
     /// A top relay that has yet to reply gets the sweep with the first datagram of each call, or
-    /// with every one while the sweep `is_new`, since datagrams overtake each other.
+    /// with every one while the sweep `is_new`, since datagrams overtake each other. It gets the pages
+    /// too, ever more seldom.
     pub fn send(
         &mut self,
         sweep: &SignedSweep,
@@ -87,6 +90,16 @@ impl Orders {
             let address = topology.registry.relays[top.index()].address;
             let querier = self.successor.unwrap_or(sweep.sweep.serial.querier);
             let mut bytes = if self.informed.contains(&top) { &[][..] } else { &sweep.bytes };
+            let calls = self.calls.entry(top).or_default();
+            *calls += 1;
+            if !bytes.is_empty() && calls.is_power_of_two() {
+                let count = Page::to_send(sweep.pages_needed(), MAX_COPIES);
+                for page in sweep.draw_pages((querier, *calls), count).map(Down::Page) {
+                    out.write(address, 1, |buffer| {
+                        key.write(buffer, Kind::FromQuerier, querier.0.into(), &page, &[]);
+                    });
+                }
+            }
             let mut rest = &orders[..];
             while let Some(orders) = split_to_fit(rest, bytes.len()).next() {
                 let message = Down::Orders { sweep: sweep.id(), orders: orders.into() };

@@ -21,7 +21,11 @@ fn make_old(world: &mut World, n: usize) {
         match &mut message {
             FromAgent::Receipt { receipt, .. } => {
                 let verdicts = [verdict].into_iter().collect();
-                *receipt = ReceiptKey::new(&secret).seal(&sweep.digest, agent, 1, verdicts);
+                let key = ReceiptKey::new(&secret);
+                *receipt = key.seal(&sweep.digest, agent, 1, verdicts);
+                // It has no mark.
+                receipt.ciphertext.verdicts %= 4;
+                receipt.tag = key.tag(&sweep.digest, agent, receipt.ciphertext);
             }
             FromAgent::Witness { seal, signature, .. } => {
                 let query = sweep.query(0)?.digest();

@@ -1,0 +1,95 @@
+//! An agent's part in a sweep whose questions come in pages.
+
+use std::net::SocketAddr;
+
+use super::{Agent, Asker, Polled, SLOTS};
+use crate::{
+    Outbox, Time,
+    binder::Due,
+    tuning::TUNING,
+    wire::{Frame, FromAgent, Kind, LinkKey, Page, Request, SignedSweep, Stamp},
+};
+
+/// Each path's pages are kept under its slot, and the segment's under this.
+const SEGMENT: usize = SLOTS;
+
+/// What has the agent read a sweep.
+#[derive(Clone, Copy)]
+pub(super) enum Cue {
+    Ask(Asker, Request),
+    Poll(Polled),
+}
+
+impl Agent {
+    pub(super) fn take_page(&mut self, now: Time, slot: usize, page: Page) {
+        if self.open.position(page.sweep).is_none() {
+            self.binder.take(now, slot, page);
+            self.wake_for_pages();
+        }
+    }
+
+    /// Takes the pages that any collector of the segment broadcasts, whomever it polls.
+    pub(super) fn take_page_from_lan(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        frame: Frame<'_>,
+    ) -> Option<()> {
+        self.open.position(frame.peek()?).is_none().then_some(())?;
+        self.segment.as_ref().filter(|segment| segment.contains(from))?;
+        let page = self.keyring.iter().find_map(|held| held.lan.open(frame))?;
+        self.take_page(now, SEGMENT, page);
+        None
+    }
+
+    /// The sweep with its text. If that has yet to come, the request waits for it.
+    pub(super) fn bind(&mut self, now: Time, sweep: SignedSweep, cue: Cue) -> Option<SignedSweep> {
+        let (link, can_ask) = match cue {
+            Cue::Ask(asker, _) => (asker.via.slot(), true),
+            Cue::Poll(_) => (SEGMENT, false),
+        };
+        let whole = self.binder.bind(now, (link, sweep), (cue, can_ask));
+        self.wake_for_pages();
+        whole
+    }
+
+    fn wake_for_pages(&mut self) {
+        self.wake_at = self.binder.wake_at().map_or(self.wake_at, |it| it.min(self.wake_at));
+    }
+
+    pub(super) fn wake_paged(&mut self, now: Time, out: &mut Outbox) {
+        while let Some(due) = self.binder.poll(now) {
+            match due {
+                Due::Whole(sweep, cues) => {
+                    for &cue in cues.iter().filter_map(|it| it.1.back()) {
+                        let at = self.evaluate(now, sweep.id(), (&sweep.bytes, Some(&sweep)), cue);
+                        at.and_then(|at| self.respond(now, at, cue, out));
+                    }
+                }
+                // It has no more copies than its request, and is far shorter. So it needs no allowance.
+                Due::Short { sweep, request: Cue::Ask(asker, _), pages, requests } => {
+                    let echo = Stamp { is_counted: false, ..asker.stamp };
+                    let copies = requests.min(TUNING.copies.into()) as u8;
+                    let short = FromAgent::Short { sweep, pages: pages as u8, echo };
+                    self.reply(Asker { copies, ..asker }, &short, out);
+                }
+                Due::Short { .. } => {}
+            }
+        }
+    }
+
+    /// Each host loses its own pages, so a later poll has fewer but new ones.
+    pub(super) fn broadcast_pages(
+        &self,
+        (sweep, key): (&SignedSweep, LinkKey),
+        attempt: u8,
+        to: SocketAddr,
+        out: &mut Outbox,
+    ) {
+        let (agent, needed) = (self.credentials.agent, sweep.pages_needed());
+        let needed = if attempt == 1 { needed } else { needed.div_ceil(3) };
+        for page in sweep.draw_pages((agent, attempt), Page::to_send(needed, super::POLL_COPIES)) {
+            out.write(to, 1, |buffer| key.write(buffer, Kind::PageOnLan, agent.0, &page, &[]));
+        }
+    }
+}

@@ -1,0 +1,246 @@
+//! Gathers the pages of the sweeps that a relay or an agent cannot read yet, and keeps the requests that
+//! wait for them.
+//!
+//! Only a whole text can be checked. The pages of all links are tried together, and if that shows a
+//! forgery, each link's are tried apart. So a link can spoil only what it brings itself.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use crate::{
+    Time,
+    tuning::TUNING,
+    wire::{Imprint, Page, Pages, SignedSweep, SweepId, Unbound},
+};
+
+/// Bounds what one link can make a node keep: so many sweeps, each with so many pages and requests.
+const MAX_SWEEPS: usize = 8;
+const MAX_PAGES: usize = Page::MOST_NEEDED + 2;
+const MAX_REQUESTS: usize = 256;
+
+/// Pages leave ahead of their request. Once none has come for this long, the rest were lost.
+const QUIET: Duration = Duration::from_millis(20);
+
+/// `L` tells links apart, and `R` is a request.
+pub struct Binder<L, R> {
+    /// Oldest first.
+    bundles: Vec<Bundle<L, R>>,
+}
+
+struct Bundle<L, R> {
+    id: SweepId,
+    began_at: Time,
+    /// It comes with a request.
+    sweep: Option<SignedSweep>,
+    is_whole: bool,
+    /// Whether pages have come since they were last tried.
+    has_news: bool,
+    sheaves: Vec<Sheaf<L, R>>,
+}
+
+/// What one link has brought.
+struct Sheaf<L, R> {
+    link: L,
+    pages: Vec<Page>,
+    is_apart: bool,
+    requests: VecDeque<R>,
+    /// When its requests have waited long enough for their pages.
+    quiet_at: Option<Time>,
+    /// Whether they have. More pages then come ahead of a newer request.
+    was_quiet: bool,
+}
+
+pub enum Due<L, R> {
+    /// The sweep can be read. These requests came for it, by link and oldest first.
+    Whole(SignedSweep, Vec<(L, VecDeque<R>)>),
+    /// This link's latest request is still short of so many pages, and so many requests have waited.
+    Short { sweep: SweepId, request: R, pages: usize, requests: usize },
+}
+
+impl<L, R> Default for Binder<L, R> {
+    fn default() -> Self {
+        Self { bundles: Vec::new() }
+    }
+}
+
+impl<L: Copy + Eq, R: Clone> Binder<L, R> {
+    pub fn take(&mut self, now: Time, link: L, page: Page) {
+        let (bundle, at) = self.sheaf(now, link, page.sweep);
+        let sheaf = &mut bundle.sheaves[at];
+        if sheaf.pages.len() < MAX_PAGES && sheaf.pages.iter().all(|it| it.number != page.number) {
+            sheaf.pages.push(page);
+            if sheaf.quiet_at.is_some() || sheaf.was_quiet {
+                sheaf.quiet_at = Some(now + QUIET);
+            }
+            bundle.has_news = true;
+            bundle.try_to_bind();
+        }
+    }
+
+    /// The sweep with its text, if that has come. Otherwise the request waits, and if it `can_ask` for
+    /// more pages it is soon [`Due::Short`].
+    ///
+    /// If another node of this process has bound the text, `sweep` may have it. The pages must have come
+    /// all the same, and are compared with it.
+    pub fn bind(
+        &mut self,
+        now: Time,
+        (link, sweep): (L, SignedSweep),
+        (request, can_ask): (R, bool),
+    ) -> Option<SignedSweep> {
+        let id = sweep.id();
+        let (bundle, at) = self.sheaf(now, link, id);
+        bundle.sweep.get_or_insert(sweep);
+        bundle.try_to_bind();
+        let sheaf = &mut bundle.sheaves[at];
+        if sheaf.was_quiet || bundle.is_whole && can_ask {
+            sheaf.requests.clear();
+        }
+        sheaf.was_quiet = false;
+        if !bundle.is_whole {
+            sheaf.requests.drain(..sheaf.requests.len().saturating_sub(MAX_REQUESTS - 1));
+            sheaf.requests.push_back(request);
+            sheaf.quiet_at = can_ask.then(|| sheaf.quiet_at.unwrap_or(now + QUIET));
+            return None;
+        }
+        let whole = bundle.sweep.clone();
+        self.bundles.retain(|it| it.id != id || it.has_requests());
+        whole
+    }
+
+    /// Keeps a request that came without its sweep, if pages of that have come.
+    pub fn keep(&mut self, (link, id): (L, SweepId), request: R) -> Option<()> {
+        let sheaves = &mut self.bundles.iter_mut().find(|it| it.id == id)?.sheaves;
+        let requests = &mut sheaves.iter_mut().find(|it| it.link == link)?.requests;
+        (requests.len() < MAX_REQUESTS).then(|| requests.push_back(request))
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        self.bundles.iter().filter_map(Bundle::due_at).min()
+    }
+
+    /// The next thing that is due.
+    pub fn poll(&mut self, now: Time) -> Option<Due<L, R>> {
+        self.forget_old(now);
+        let at = self.bundles.iter().position(|it| it.due_at().is_some_and(|due| due <= now))?;
+        if self.bundles[at].is_whole {
+            let Bundle { sweep, sheaves, .. } = self.bundles.remove(at);
+            let requests = sheaves.into_iter().map(|it| (it.link, it.requests));
+            return Some(Due::Whole(sweep?, requests.collect()));
+        }
+        let bundle = &mut self.bundles[at];
+        let at = bundle.sheaves.iter().position(|it| it.quiet_at.is_some_and(|due| due <= now))?;
+        let held = bundle.pages_with(at).len();
+        let sheaf = &mut bundle.sheaves[at];
+        sheaf.quiet_at = None;
+        // Each request is answered once, or pages would set off more replies than a relay has sent requests.
+        if std::mem::replace(&mut sheaf.was_quiet, true) {
+            return self.poll(now);
+        }
+        let pages = bundle.sweep.as_ref()?.imprint()?.needed().saturating_sub(held).max(1);
+        let (request, requests) = (sheaf.requests.back()?.clone(), sheaf.requests.len());
+        Some(Due::Short { sweep: bundle.id, request, pages, requests })
+    }
+
+    fn forget_old(&mut self, now: Time) {
+        self.bundles
+            .retain(|it| now - it.began_at < TUNING.sweep_lifetime && !it.sheaves.is_empty());
+        if self.bundles.is_empty() {
+            self.bundles = Vec::new();
+        }
+    }
+
+    fn sheaf(&mut self, now: Time, link: L, id: SweepId) -> (&mut Bundle<L, R>, usize) {
+        let has_link = |it: &Bundle<L, R>| it.sheaves.iter().any(|it| it.link == link);
+        let mut others = self.bundles.iter_mut().filter(|it| it.id != id && has_link(it));
+        if let Some(oldest) = others.next().filter(|_| others.count() + 1 >= MAX_SWEEPS) {
+            oldest.sheaves.retain(|it| it.link != link);
+        }
+        self.forget_old(now);
+        let bundle = match self.bundles.iter().position(|it| it.id == id) {
+            Some(known) => &mut self.bundles[known],
+            None => {
+                let (sweep, is_whole, has_news, sheaves) = Default::default();
+                self.bundles.push_mut(Bundle {
+                    id,
+                    began_at: now,
+                    sweep,
+                    is_whole,
+                    has_news,
+                    sheaves,
+                })
+            }
+        };
+        let at = bundle.sheaves.iter().position(|it| it.link == link).unwrap_or_else(|| {
+            let (pages, is_apart, requests, quiet_at, was_quiet) = Default::default();
+            bundle.sheaves.push(Sheaf { link, pages, is_apart, requests, quiet_at, was_quiet });
+            bundle.sheaves.len() - 1
+        });
+        (bundle, at)
+    }
+}
+
+impl<L, R> Bundle<L, R> {
+    fn has_requests(&self) -> bool {
+        self.sheaves.iter().any(|it| !it.requests.is_empty())
+    }
+
+    /// A request that was short is not answered at once: its stamp would make the link seem slow.
+    fn due_at(&self) -> Option<Time> {
+        let due_at =
+            |it: &Sheaf<L, R>| match self.is_whole && !(it.was_quiet && it.quiet_at.is_some()) {
+                true => (!it.requests.is_empty()).then(Time::default),
+                false => it.quiet_at,
+            };
+        self.sheaves.iter().filter_map(due_at).min()
+    }
+
+    /// The pages that are tried together with those of this sheaf.
+    fn pages_with(&self, at: usize) -> Vec<&Page> {
+        let is_with = |&other: &usize| {
+            other == at || !(self.sheaves[at].is_apart || self.sheaves[other].is_apart)
+        };
+        let sheaves = (0..self.sheaves.len()).filter(is_with);
+        let mut pages = Vec::from_iter(sheaves.flat_map(|it| &self.sheaves[it].pages));
+        pages.sort_by_key(|it| it.number);
+        pages.dedup_by_key(|it| it.number);
+        pages
+    }
+
+    fn try_to_bind(&mut self) -> Option<()> {
+        let imprint = self.sweep.as_ref()?.imprint()?;
+        let held: usize = self.sheaves.iter().map(|it| it.pages.len()).sum();
+        (!self.is_whole && std::mem::take(&mut self.has_news) && held >= imprint.needed())
+            .then_some(())?;
+        let pool = self.sheaves.iter().position(|it| !it.is_apart);
+        let mut whole = pool.and_then(|at| {
+            let outcome = self.bind(imprint, at);
+            if matches!(outcome, Err(Unbound::Forged)) {
+                self.sheaves.iter_mut().for_each(|it| it.is_apart = true);
+            }
+            outcome.ok()
+        });
+        for at in 0..self.sheaves.len() {
+            if whole.is_none() && self.sheaves[at].is_apart {
+                match self.bind(imprint, at) {
+                    Ok(pages) => whole = Some(pages),
+                    Err(Unbound::Forged) => self.sheaves[at].pages.clear(),
+                    Err(Unbound::TooFew) => {}
+                }
+            }
+        }
+        self.sweep.as_mut()?.set_pages(whole?);
+        self.is_whole = true;
+        Some(())
+    }
+
+    fn bind(&self, imprint: Imprint, at: usize) -> Result<Arc<Pages>, Unbound> {
+        let pages = self.pages_with(at);
+        match self.sweep.as_ref().and_then(SignedSweep::pages) {
+            _ if pages.len() < imprint.needed() => Err(Unbound::TooFew),
+            Some(known) if pages.iter().all(|&it| known.page(self.id, it.number) == *it) => {
+                Ok(Arc::clone(known))
+            }
+            _ => imprint.bind(&pages),
+        }
+    }
+}
