@@ -74,8 +74,9 @@ impl<F: FnMut(&mut Agent)> Guarded<'_, F> {
         let had_a_twin = self.agent.may_have_a_twin();
         step(self, &mut all);
         for it in all.iter() {
-            // A poll holds no verdict, and the collector is already timing it.
-            let is_poll = Frame::parse(it.bytes).is_some_and(|it| it.kind == Kind::Poll);
+            // A poll and its pages hold no verdict, and the collector is already timing them.
+            let is_poll = Frame::parse(it.bytes)
+                .is_some_and(|it| matches!(it.kind, Kind::Poll | Kind::PageOnLan));
             if is_poll { &mut *out } else { &mut replies }.push(it.to, it.bytes, it.copies);
         }
         if !replies.is_empty() || self.agent.may_have_a_twin() != had_a_twin {

@@ -10,7 +10,10 @@ use std::time::Duration;
 use tallyproof_registry::{MAX_PATHS, RelayId, RelayView, SecretKey};
 use tallyproof_sketch::Fingerprint;
 
-use super::{budget::Budget, receipts::Receipts, stores::Part, texts::Texts, witnesses::Witnesses};
+use super::{
+    budget::Budget, paging::Paging, receipts::Receipts, stores::Part, texts::Texts,
+    witnesses::Witnesses,
+};
 use crate::{
     Outbox, Time,
     timing::Retry,
@@ -22,7 +25,7 @@ use crate::{
 };
 
 /// About what a datagram takes on the link besides its sweep and its receipts or witness.
-const OVERHEAD_BYTES: usize = 64;
+pub const OVERHEAD_BYTES: usize = 64;
 const WITNESS_BYTES: usize = 84;
 
 pub struct Job {
@@ -32,6 +35,7 @@ pub struct Job {
     /// Whether it was not in the first round.
     is_helping: bool,
     goods: Goods,
+    paging: Paging,
     round: u8,
     turn: Turn,
     copies: u8,
@@ -97,6 +101,7 @@ impl Job {
             is_doubted: false,
             is_helping: round > 0,
             goods,
+            paging: Paging::default(),
             round,
             turn,
             copies,
@@ -147,6 +152,7 @@ impl Job {
         let contents = match (&mut self.goods, task.work) {
             (Goods::Receipts(goods), Work::Receipts { expected, absent, method }) => {
                 if is_latest {
+                    self.paging.expected = expected;
                     goods.take_order((expected, absent), (method, task.round), cx);
                 }
                 goods.lacking(self.part, cx)
@@ -197,6 +203,12 @@ impl Job {
             (Goods::Texts(goods), FromAgent::Text { query, text, .. }) => {
                 goods.take_text((seat, *query), text)
             }
+            (Goods::Receipts(goods), &FromAgent::Short { pages, .. }) => {
+                if goods.missing().contains(seat) {
+                    self.paging.take_short(seat, pages, cx);
+                }
+                false
+            }
             _ => return,
         };
         self.is_doubted = false;
@@ -241,11 +253,21 @@ impl Job {
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        [self.ask_at, self.ask_returned_at, self.report_at].into_iter().flatten().min()
+        [self.ask_at, self.ask_returned_at, self.paging.send_at, self.report_at]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Asks if that is due, and returns any news to send upward.
     pub fn wake(&mut self, cx: &mut Context<'_>, out: &mut Outbox) -> Vec<Reply> {
+        while let Some(seat) = self.paging.next_short(cx) {
+            if matches!(&self.goods, Goods::Receipts(it) if it.missing().contains(seat)) {
+                let collects = self.wanted(cx).collectors.contains(seat);
+                self.ask(seat, collects, self.copies(true, cx), cx, out);
+            }
+            self.paging.forget(seat);
+        }
         if self.ask_at.is_some_and(|due| due <= cx.now) {
             self.pass(cx, out);
             self.set_timer(cx);
@@ -444,12 +466,16 @@ impl Job {
             Goods::Texts(goods) => (goods.request(seat)?, false),
         };
         let link = cx.part.link(seat)?;
-        let key = link.contact.and(link.key)?;
+        let (address, key) = (link.contact?.address, link.key?);
+        // The relay that it helps may have sent the text, so that takes room to spare.
+        let may_push = !self.is_helping || copies > 1;
+        let pages = self.paging.send((seat, may_push, copies), (link.agent, address, key), cx, out);
+        let copies = if pages > 0 { TUNING.copies } else { copies };
         let each =
             if let Goods::Texts(it) = &self.goods { it.likely_bytes() } else { WITNESS_BYTES };
         let reply_bytes = match request {
             Request::Receipt | Request::NamedReceipt => {
-                OVERHEAD_BYTES + size_of::<Fingerprint>() * usize::from(cx.sweep.sweep.grouped)
+                OVERHEAD_BYTES + size_of::<Fingerprint>() * cx.sweep.sweep.receipt_words()
             }
             Request::Collect { expected, .. } => {
                 OVERHEAD_BYTES
@@ -461,18 +487,21 @@ impl Job {
         // A host that is asked for anything else has sent a receipt, so it has the sweep.
         let sweep = if let Goods::Receipts(_) = self.goods { &cx.sweep.bytes[..] } else { &[] };
         let (relays, all) = (usize::from(self.turn.of).clamp(1, MAX_PATHS), usize::from(copies));
-        cx.budget.spend(cx.now, relays, all * (OVERHEAD_BYTES + sweep.len()), all * reply_bytes);
+        cx.budget.spend(
+            cx.now,
+            relays,
+            pages + all * (OVERHEAD_BYTES + sweep.len()),
+            all * reply_bytes,
+        );
         let stamp = Stamp { is_counted: is_counted && self.passes.tries == 1, ..Stamp::at(cx.now) };
         if stamp.is_counted {
             cx.budget.loss.ask(cx.now, copies, cx.budget.round_trip() * 3 / 2);
         }
         let message =
             ToAgent::Ask { relay: cx.relay, sweep: cx.sweep.id(), stamp, copies, request };
-        if let Some(contact) = link.contact {
-            out.write(contact.address, copies, |buffer| {
-                key.write(buffer, Kind::ToAgent, link.agent.0, &message, sweep)
-            });
-        }
+        out.write(address, copies, |buffer| {
+            key.write(buffer, Kind::ToAgent, link.agent.0, &message, sweep)
+        });
         Some(())
     }
 }

@@ -106,7 +106,7 @@ impl Querier {
     fn resume(&mut self, now: Time, id: SweepId, kept: Kept) -> Option<()> {
         let Kept { record: Record { opening, mut replies, age, .. }, started_at, topology } = kept;
         let opening = opening.filter(|it| it.takeovers < MAX_TAKEOVERS)?;
-        let signed = SignedSweep::parse(id, &opening.signed)?;
+        let signed = SignedSweep::from_copy(id, &opening.signed)?;
         let is_its_own = |it: &Arc<Topology>| it.registry.version == signed.sweep.registry_version;
         let topology = [self.topology(), topology].into_iter().find(is_its_own)?;
         self.sweeps.iter().all(|it| it.signed.id() != id).then_some(())?;

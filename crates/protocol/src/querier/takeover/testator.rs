@@ -79,7 +79,7 @@ impl Testator {
     pub fn follow(&mut self, sweep: &OpenSweep, replies: Vec<(Duration, Bytes)>) {
         let queries = Vec::from_iter(sweep.queries.iter().map(|it| self.describe(it, sweep)));
         if queries.iter().any(|it| !it.callers.is_empty()) {
-            let (signed, takeovers) = (sweep.signed.bytes.clone().into(), sweep.takeovers());
+            let (signed, takeovers) = (sweep.signed.to_copy().into(), sweep.takeovers());
             let opening = Opening { signed, takeovers, queries, starts_ms: sweep.starts_ms() };
             let record = Record { opening: Some(Arc::new(opening)), replies, ..Record::default() };
             let original = Original {
