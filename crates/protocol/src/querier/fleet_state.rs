@@ -27,7 +27,7 @@ use crate::{
     Time,
     timing::Estimate,
     tuning::TUNING,
-    wire::{Definitions, Hint, MovedStore, PartId, Readings, Route, Seats},
+    wire::{Definitions, Form, Hint, MovedStore, PartId, Readings, Route, Seats},
 };
 
 /// A check-in waits up to 15 s for its batch, and as long again for the sweeper's review. A host that has
@@ -84,7 +84,7 @@ pub struct FleetState {
     unknown: Learned,
     pub limits: Limits,
     pub overload: Overload,
-    pub form: crate::wire::Form,
+    pub form: Form,
     pub droppers: Droppers,
     pub changed_paths: ChangedPaths,
     pub forgers: Forgers,
@@ -313,6 +313,7 @@ impl FleetState {
         self.unheard_hosts = receipts.counts().unheard;
         self.was_dark = sweep.is_silent();
         self.is_current = true;
+        self.form = receipts.form().unwrap_or(self.form);
         self.back_on = sweep.back_on();
         if let Some(queue) = sweep.queue() {
             self.limits.follow_queue(now, sweep.size(), queue);

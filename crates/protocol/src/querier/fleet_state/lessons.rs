@@ -9,13 +9,14 @@ use super::{FleetState, Lately, Learned};
 use crate::{
     Time,
     timing::Estimate,
-    wire::{PartId, Seats},
+    wire::{Form, PartId, Seats},
 };
 
 /// Each span is how much longer something counts.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Lessons {
     sweeps: u8,
+    form: Form,
     wary_for: Duration,
     parts: Vec<(PartId, Lesson)>,
 }
@@ -45,10 +46,11 @@ impl FleetState {
             primary: it.primary,
         };
         let parts = self.parts.iter().map(|(&id, it)| (id, lesson(it))).collect();
-        Lessons { sweeps: self.sweeps, wary_for: self.wary_until - now, parts }
+        Lessons { sweeps: self.sweeps, form: self.form, wary_for: self.wary_until - now, parts }
     }
 
-    pub fn take_lessons(&mut self, now: Time, Lessons { sweeps, wary_for, parts }: Lessons) {
+    pub fn take_lessons(&mut self, now: Time, Lessons { sweeps, form, wary_for, parts }: Lessons) {
+        self.form = form;
         (self.swept_at, self.sweeps, self.wary_until) = (Some(now), sweeps, now + wary_for);
         for (id, Lesson { trips_ms, missed, resting, slow, primary }) in parts {
             let mut trips = Estimate::default();
