@@ -35,6 +35,8 @@ const MAX_WAITING_FINDINGS: usize = 4096;
 /// After this long at commands, the thread reads its socket and runs its timers. If it is behind with
 /// those, commands get as long as they last took.
 const COMMANDS_TURN: Duration = Duration::from_millis(1);
+/// Questions that are sent together reach the thread up to this far apart.
+const GATHERING: Duration = Duration::from_millis(20);
 /// The least time between two reads of one kind that go through the whole fleet.
 const SHARED_READS_APART: Duration = Duration::from_millis(25);
 /// A relay that answers none of this many pings is taken for dead.
@@ -115,6 +117,7 @@ impl Overlay {
         std::thread::Builder::new().name("protocol".into()).spawn(move || {
             let driver = Driver::new(wrap_link(link));
             let mut querier = Querier::new(id, topology, rand::random());
+            querier.set_gathering(GATHERING);
             match cores(threads) {
                 Ok(cores) => querier.set_cores(cores),
                 Err(error) => tracing::warn!(%error, "sweeping on one thread"),

@@ -72,6 +72,8 @@ pub struct Querier {
     next_ticket: Ticket,
     topology: Arc<Topology>,
     queue: Queue,
+    /// See [`Self::set_gathering`].
+    gathering: Duration,
     lookups: Lookups,
     /// Oldest first.
     sweeps: Vec<OpenSweep>,
@@ -126,6 +128,7 @@ impl Querier {
             next_ticket: Ticket(rng.random::<u32>().into()),
             topology,
             queue: Queue::default(),
+            gathering: Duration::ZERO,
             lookups: Lookups::default(),
             sweeps: Vec::new(),
             closed: Vec::new(),

@@ -14,6 +14,8 @@ use crate::{
     wire::{Fill, Form, Prompt},
 };
 
+const PAUSES_TO_GATHER: u32 = 12;
+
 /// Identifies a question until it is answered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket(pub u64);
@@ -94,6 +96,13 @@ impl Queue {
 
     pub fn len(&self) -> usize {
         self.0.len()
+    }
+
+    /// When the questions that come together are all here: once none has come for `pause`, or the first
+    /// has waited for many such.
+    pub fn gathered_at(&self, pause: Duration) -> Option<Time> {
+        let times = self.0.iter().map(|it| it.asked_at);
+        Some((times.clone().max()? + pause).min(times.min()? + PAUSES_TO_GATHER * pause))
     }
 
     pub fn has_narrow(&self) -> bool {

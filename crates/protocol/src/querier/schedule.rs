@@ -37,7 +37,7 @@ impl Querier {
     /// gets those that have the most time left.
     pub(super) fn time_needed(&self) -> Duration {
         let limits = &self.fleet.limits;
-        let is_full = limits.is_narrowed() && self.queue.len() >= limits.width();
+        let is_full = self.queue.len() >= limits.width();
         TUNING.lag
             + TUNING.long_patience
             + if is_full { TUNING.wary_patience } else { Duration::ZERO }
@@ -47,6 +47,12 @@ impl Querier {
     pub(super) fn sweep_time(&self) -> Duration {
         let queries = self.queue.len().min(self.capacity().queries);
         self.fleet.limits.spread(self.topology.hosts.len(), queries) + self.fleet.limits.busy_for
+    }
+
+    /// Has a sweep wait this long for a further question, for callers whose volleys do not reach the queue
+    /// in one instant. Otherwise the first of each would start alone, and keep the rest waiting.
+    pub fn set_gathering(&mut self, pause: Duration) {
+        self.gathering = pause;
     }
 
     pub fn pace(&self) -> Pace {
@@ -93,7 +99,7 @@ impl Querier {
     /// When the next sweep should start. `None` if there is nothing to ask, or the fleet is overloaded.
     pub(super) fn next_start(&self) -> Option<Time> {
         let idle_at = self.idle_sweep.or(self.recheck).map(|(due, _)| due);
-        let wanted = if self.queue.len() > 0 { Time::default() } else { idle_at? };
+        let wanted = self.queue.gathered_at(self.gathering).or(idle_at)?;
         // A few late stores do not hold up a question that is most likely about others.
         let matters = if self.queue.has_narrow() { Busy::Fleet } else { Busy::FewStores };
         let (limits, mut busy) =

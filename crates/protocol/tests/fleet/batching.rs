@@ -299,3 +299,28 @@ fn a_querier_that_keeps_freezing_for_a_second_while_hosts_are_down_refuses_nothi
     world.pass(BUDGET);
     assert!(world.replies.values().all(Option::is_some), "refused as overload");
 }
+
+#[test]
+fn a_volley_that_trickles_in_shares_one_sweep_but_a_steady_stream_does_not_hold_it_back() {
+    let mut world = World::new(120, 3, 3, 1);
+    world.querier.set_gathering(ms(20));
+    let mut ask = |questions| {
+        let before = world.sweeps.len();
+        for n in 0..questions {
+            world.submit(&format!("n == {n}")).unwrap();
+            world.pass(ms(10));
+        }
+        world.pass(BUDGET);
+        world.sweeps[before].sweep.queries()
+    };
+    assert_eq!(ask(20), 20);
+    assert!((20..30).contains(&ask(60)));
+}
+
+#[test]
+fn short_questions_fill_the_room_that_long_ones_before_them_leave() {
+    let (mut world, mut rng) = (World::new(120, 3, 3, 1), SmallRng::seed_from_u64(1));
+    let long = [(); 2].map(|()| format!("host == '{}'", Alphanumeric.sample_string(&mut rng, 740)));
+    ask_together(&mut world, &[&long[..], &["n == 1".into(), "n == 2".into()]].concat());
+    assert_eq!(Vec::from_iter(world.sweeps.iter().map(|it| it.sweep.queries())), [3, 1]);
+}
