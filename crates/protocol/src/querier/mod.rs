@@ -52,7 +52,7 @@ pub use self::{
     pace::Pace,
     paths::PathState,
     progress::Progress,
-    queue::Ticket,
+    queue::{Capacity, Ticket},
     scope::{Scope, Scoping, TooCostly},
     sweep::Timeline,
     takeover::{Claim, Copies, Reach},
@@ -72,6 +72,8 @@ pub struct Querier {
     next_ticket: Ticket,
     topology: Arc<Topology>,
     queue: Queue,
+    /// See [`Self::set_gathering`].
+    gathering: Duration,
     lookups: Lookups,
     /// Oldest first.
     sweeps: Vec<OpenSweep>,
@@ -126,6 +128,7 @@ impl Querier {
             next_ticket: Ticket(rng.random::<u32>().into()),
             topology,
             queue: Queue::default(),
+            gathering: Duration::ZERO,
             lookups: Lookups::default(),
             sweeps: Vec::new(),
             closed: Vec::new(),
@@ -188,7 +191,7 @@ impl Querier {
         question: (Prompt, Scope),
         budget: Duration,
     ) -> Result<Ticket, Overloaded> {
-        (self.room(now) > 0).then_some(()).ok_or(Overloaded)?;
+        (self.room_for(now, &question.0) > 0).then_some(()).ok_or(Overloaded)?;
         self.enqueue((now, unix_ms), question, budget, Queue::push)
     }
 
