@@ -1,16 +1,16 @@
-//! Datagrams that have arrived and are not yet due: a timing wheel with a slot for each tick. It
+//! Datagrams that are not yet due: a timing wheel with a slot for each tick. It
 //! keeps no spare buffers, or each of thousands of nodes would stay at its peak memory use.
 
-use std::{collections::VecDeque, net::SocketAddr, ops::Range};
+use std::{collections::VecDeque, ops::Range};
 
 const PAGE_BYTES: usize = 16 << 10;
 /// Limits a link's queue to 256 MiB, so that a flood cannot exhaust the machine's memory.
 const MAX_PAGES: usize = (256 << 20) / PAGE_BYTES;
 
-#[derive(Default)]
-pub(super) struct Hold {
+/// `P` says where a datagram is from, or where it goes.
+pub(super) struct Hold<P> {
     /// The first is due at `first_tick`.
-    slots: VecDeque<Vec<Held>>,
+    slots: VecDeque<Vec<Held<P>>>,
     first_tick: u64,
     held: usize,
     /// In order of arrival. The first has the number `first_page`.
@@ -20,8 +20,8 @@ pub(super) struct Hold {
     latest: Range<usize>,
 }
 
-struct Held {
-    from: SocketAddr,
+struct Held<P> {
+    peer: P,
     page: u32,
     start: u16,
     len: u16,
@@ -33,13 +33,20 @@ struct Page {
     last_due_tick: u64,
 }
 
-impl Hold {
+impl<P> Default for Hold<P> {
+    fn default() -> Self {
+        let (slots, first_tick, held, pages, first_page, latest) = Default::default();
+        Self { slots, first_tick, held, pages, first_page, latest }
+    }
+}
+
+impl<P: Copy> Hold<P> {
     /// `now_tick` must not go back from one call to the next. Returns false if there is no room.
     pub fn insert(
         &mut self,
         now_tick: u64,
         due_tick: u64,
-        from: SocketAddr,
+        peer: P,
         bytes: &[u8],
         copies: u8,
     ) -> bool {
@@ -56,7 +63,7 @@ impl Hold {
         }
         let page = self.first_page.wrapping_add(self.pages.len() as u32 - 1);
         let (start, len) = (self.latest.start as u16, bytes.len() as u16);
-        self.slots[slot].push(Held { from, page, start, len, copies });
+        self.slots[slot].push(Held { peer, page, start, len, copies });
         self.held += 1;
         true
     }
@@ -67,14 +74,20 @@ impl Hold {
         Some(self.first_tick + slot as u64)
     }
 
+    /// Puts each tick's datagrams in this order, as far as they are due by `now_tick`.
+    pub fn sort_due<K: Ord>(&mut self, now_tick: u64, key: impl Fn(&P) -> K) {
+        let due = (now_tick + 1).saturating_sub(self.first_tick) as usize;
+        self.slots.iter_mut().take(due).for_each(|slot| slot.sort_by_key(|it| key(&it.peer)));
+    }
+
     /// Passes every datagram that is due by `now_tick` to `each`.
-    pub fn release(&mut self, now_tick: u64, mut each: impl FnMut(SocketAddr, &[u8], u8)) {
+    pub fn release(&mut self, now_tick: u64, mut each: impl FnMut(P, &[u8], u8)) {
         while self.held > 0 && self.first_tick <= now_tick {
             let slot = self.slots.pop_front().unwrap_or_default();
             self.held -= slot.len();
-            for Held { from, page, start, len, copies } in slot {
+            for Held { peer, page, start, len, copies } in slot {
                 let page = &self.pages[page.wrapping_sub(self.first_page) as usize];
-                each(from, &page.bytes[usize::from(start)..][..usize::from(len)], copies);
+                each(peer, &page.bytes[usize::from(start)..][..usize::from(len)], copies);
             }
             self.first_tick += 1;
         }
@@ -103,6 +116,8 @@ impl Hold {
 
 #[cfg(test)]
 mod tests {
+    use std::net::SocketAddr;
+
     use rand::RngExt;
 
     use super::*;
