@@ -9,6 +9,7 @@
 
 use std::{
     collections::{BTreeMap, HashMap, VecDeque},
+    ops::Range,
     sync::Arc,
     time::Duration,
 };
@@ -27,7 +28,9 @@ use super::{
 use crate::{
     Outbox, Time,
     tuning::TUNING,
-    wire::{self, Aggregate, DIRECT, Frame, FromAgent, Kind, Prompt, SignedSweep, Stamp, ToAgent},
+    wire::{
+        self, Aggregate, DIRECT, Frame, FromAgent, Kind, Prompt, SignedSweep, Stamp, Sweep, ToAgent,
+    },
 };
 
 /// The most hosts of one lookup. It is also the most that are looked up in one store within [`PER`], which
@@ -37,6 +40,10 @@ const PER: Duration = Duration::from_secs(1);
 
 /// For how long after its start a sweep shows that relays are not hiding the fleet.
 const VOUCHES_FOR: Duration = Duration::from_secs(2);
+
+/// No sweep vouches for this long after one was late by a fifth. Relays could otherwise hide that from all
+/// but every third sweep, and have most lookups verified.
+const DOUBTED_FOR: Duration = Duration::from_secs(10);
 
 /// A question joins a sweep too once this share of its time has passed.
 const SHARE_ALONE: f64 = 1.0 / 16.0;
@@ -48,8 +55,10 @@ pub struct Lookups {
     number: u32,
     /// The store of each host that has lately been looked up, oldest first.
     lately: VecDeque<(Time, StoreId)>,
-    /// Until when a sweep vouches for the rest of the fleet.
-    vouched_until: Time,
+    /// When the rest of the fleet is vouched for.
+    vouched: Range<Time>,
+    /// When each recent sweep began that has had its say in that.
+    judged: Vec<Time>,
     /// The questions that a lookup has answered while they were in a sweep too, and whether the first of
     /// their two events has been passed on.
     doubled: HashMap<Ticket, bool>,
@@ -76,7 +85,7 @@ impl Querier {
 
     fn hosts_to_look_up(&self, now: Time, prompt: &Prompt, scope: &Scope) -> Option<Vec<AgentId>> {
         let is_plain = prompt.errand.is_none() && !prompt.options.needs_fingerprints();
-        (is_plain && now < self.lookups.vouched_until).then_some(())?;
+        (is_plain && self.lookups.vouched.contains(&now)).then_some(())?;
         let hosts = Vec::from_iter(scope.agents().take(MAX_HOSTS + 1));
         let store_of = |agent: AgentId| self.topology.registry.agents[agent.index()].store;
         let has_room = |store| {
@@ -89,7 +98,8 @@ impl Querier {
                 && self.paths.contact(agent).is_some()
                 && has_room(store_of(agent))
         };
-        ((1..=MAX_HOSTS).contains(&hosts.len()) && hosts.iter().all(should_answer)).then_some(hosts)
+        let are_few = (1..=MAX_HOSTS).contains(&hosts.len());
+        (are_few && hosts.iter().all(should_answer) && Sweep::can_carry(&[prompt])).then_some(hosts)
     }
 
     /// Begins a lookup, or else gives the request back.
@@ -126,14 +136,21 @@ impl Querier {
         None
     }
 
-    /// Lets a sweep vouch for the fleet, if it has shown enough for its own narrow questions to be verified.
-    /// Receipts that relays release only after its answers show nothing.
-    pub(super) fn vouch(&mut self, sweep: &OpenSweep) {
-        let until = sweep.started_at + VOUCHES_FOR;
-        if until <= self.lookups.vouched_until
-            || sweep.is_answered()
-            || sweep.receipts.may_lack_a_fifth()
-        {
+    /// Lets a sweep vouch for the fleet, once it has shown enough for its own narrow questions to be verified.
+    /// Call it on each tick.
+    pub(super) fn vouch(&mut self, now: Time, sweep: &OpenSweep) {
+        let Lookups { vouched, judged, .. } = &mut self.lookups;
+        if judged.contains(&sweep.started_at) {
+            return;
+        }
+        let is_short = sweep.receipts.may_lack_a_fifth();
+        if is_short && sweep.awake_for(now) < TUNING.long_patience {
+            return;
+        }
+        judged.retain(|&it| now - it < TUNING.listen_for);
+        judged.push(sweep.started_at);
+        if is_short {
+            vouched.start = now + DOUBTED_FOR;
             return;
         }
         // Most of the hosts that it still lacks are on their way, so the last whole account counts for those.
@@ -142,7 +159,7 @@ impl Querier {
         let Tolerance { silent_ppm, absent_ppm, .. } = self.topology.registry.settings.into();
         let is_within = |hosts: u64, ppm: u32| hosts * 1_000_000 <= counts.total() * u64::from(ppm);
         if is_within(known.silent(), silent_ppm) && is_within(known.absent(), absent_ppm) {
-            self.lookups.vouched_until = until;
+            vouched.end = vouched.end.max(sweep.started_at + VOUCHES_FOR);
         }
     }
 

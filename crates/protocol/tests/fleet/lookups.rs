@@ -4,7 +4,7 @@ use tallyproof_registry::AgentId;
 use tallyproof_sketch::{Answer, Status};
 
 use crate::{
-    direct::{is_direct, open_quickly},
+    direct::{cut_off, is_direct, open_quickly},
     world::{World, assert_exactly, ms},
 };
 
@@ -117,4 +117,17 @@ fn a_lookup_takes_no_word_from_a_run_that_has_lost_its_leave() {
     world.querier.set_runs(runs.into());
     let answer = world.ask("host == 'h7' && n == 8");
     assert!(answer.status != Status::Verified && !was_looked_up(&answer), "{answer:?}");
+}
+
+#[test]
+fn relays_that_hide_a_fifth_from_some_sweeps_get_no_lookups_by_letting_others_through() {
+    let mut world = fleet();
+    cut_off(&mut world, |store| store % 20 < 5);
+    assert_eq!(world.ask("n < 0").status, Status::Suspect);
+    world.heal();
+    for is_trusted in [false, true] {
+        assert_exactly(&world.ask("n < 0"), 0);
+        assert_eq!(was_looked_up(&world.ask("host == 'h19' && n > 0")), is_trusted);
+        world.wait(10);
+    }
 }

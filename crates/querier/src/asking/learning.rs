@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tallyproof_ledger::{HistoryFilter, Ledger};
-use tallyproof_sketch::Evidence;
+use tallyproof_protocol::Querier;
+use tallyproof_sketch::{Evidence, Query};
 
 use crate::blocking::run_queued;
 use crate::deadlines::ledger_deadline;
@@ -13,11 +14,10 @@ use crate::fleet::registry::Fleet;
 use crate::overlay::{Overlay, unix_ms};
 use crate::refusal::Refusal;
 
-/// A querier that is not the sweeper reads newly saved answers this often. It reads up to
-/// `ANSWERS_AT_START` the first time, and up to `ANSWERS_AT_ONCE` after that.
+/// A querier that is not the sweeper reads newly saved answers this often.
 const LEARN_EVERY: Duration = Duration::from_millis(500);
-const ANSWERS_AT_START: usize = 1000;
-const ANSWERS_AT_ONCE: usize = 64;
+/// It looks through this many of the latest, and through more until it meets one that it has read.
+const ANSWERS_AT_ONCE: [usize; 3] = [8, 64, 1000];
 
 /// Has the sweeper watch the fleet, and the others learn from its saved answers and their late
 /// records.
@@ -28,8 +28,10 @@ pub async fn follow(ledger: Ledger, fleet: Arc<Fleet>, overlay: Arc<Overlay>) {
     loop {
         let is_sweeper = overlay.role.is_mine();
         overlay.tell(move |querier, now, _| querier.set_watching(now, unix_ms(), is_sweeper)).await;
+        // One that has just swept knows all but the last few.
+        let limits = &ANSWERS_AT_ONCE[..ANSWERS_AT_ONCE.len() - usize::from(was_sweeper)];
         if !(is_sweeper && was_sweeper)
-            && let Err(refusal) = learn(&ledger, &overlay, &mut newest).await
+            && let Err(refusal) = learn(&ledger, &overlay, limits, &mut newest).await
         {
             tracing::debug!(refusal.reason, "cannot read the latest answers");
         }
@@ -42,16 +44,23 @@ pub async fn follow(ledger: Ledger, fleet: Arc<Fleet>, overlay: Arc<Overlay>) {
 async fn learn(
     ledger: &Ledger,
     overlay: &Overlay,
+    limits: &[usize],
     newest: &mut Option<String>,
 ) -> Result<(), Refusal> {
-    let limit = if newest.is_some() { ANSWERS_AT_ONCE } else { ANSWERS_AT_START };
-    let page = ledger.history(HistoryFilter { limit, ..HistoryFilter::default() }).await?;
-    let summaries = page.items.into_iter().map(|item| item.summary);
-    let mut unread: Vec<_> = summaries.take_while(|it| Some(&it.id) != newest.as_ref()).collect();
+    let mut unread = Vec::new();
+    for &limit in limits {
+        let page = ledger.history(HistoryFilter { limit, ..HistoryFilter::default() }).await?;
+        let summaries = page.items.into_iter().map(|item| item.summary);
+        unread = summaries.take_while(|it| Some(&it.id) != newest.as_ref()).collect();
+        if unread.len() < limit {
+            break;
+        }
+    }
     // Keep one answer for each expression and count, not just the latest, since relays may have
     // hidden matches from the latest.
     let mut seen = HashSet::new();
     unread.retain(|summary| seen.insert((summary.expression.clone(), summary.count)));
+    let mut whole_sweeps = Vec::new();
     for summary in unread.into_iter().rev() {
         // One from a kept store is old, and its hosts may have other numbers now.
         if ledger.kept_with(&summary.id)?.is_none()
@@ -61,7 +70,12 @@ async fn learn(
         {
             // The clock that dated it may have been ahead.
             let asked_ms = summary.asked_at_ms.min(unix_ms());
-            overlay.tell(move |querier, _, _| querier.learn_from(asked_ms, &statement)).await;
+            // One of a sweep's answers shows whom it heard, and all would take long to go through.
+            let sweep = postcard::from_bytes::<Query>(&statement.query).ok().map(|it| it.serial);
+            let is_news = !whole_sweeps.contains(&sweep);
+            whole_sweeps.extend((is_news && statement.shows_whole_fleet()).then_some(sweep));
+            let learn = if is_news { Querier::learn_from } else { Querier::learn_matches };
+            overlay.tell(move |querier, _, _| learn(querier, asked_ms, &statement)).await;
         }
         *newest = Some(summary.id);
     }

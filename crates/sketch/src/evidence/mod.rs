@@ -182,6 +182,11 @@ impl Statement {
         (answer, evidence)
     }
 
+    /// An answer that did not wait for every host does not show which of them are silent.
+    pub fn shows_whole_fleet(&self) -> bool {
+        self.complete && self.hosts.not_asked.is_empty()
+    }
+
     /// The matches that signed.
     pub fn matches(&self) -> impl Iterator<Item = &OpenedWitness> {
         self.witnesses.iter().filter(|witness| witness.verdict == Verdict::Match)

@@ -762,7 +762,8 @@ fn chance(some: HostCounts, fleet: HostCounts, presence: Presence) -> f64 {
     };
     let ((missing, hosts), (all_missing, all)) = (share(some), share(fleet));
     let rate = (all_missing as f64 / all.max(1) as f64).max(LEAST_RATE);
-    let is_usual = missing as f64 <= (rate * hosts as f64).max(1.0);
+    let mean = rate * hosts as f64;
+    let is_usual = missing as f64 <= (mean + 2.0 * (mean * (1.0 - rate)).sqrt()).max(1.0);
     if is_usual { 1.0 } else { chance_of_at_least(missing, hosts, rate) }
 }
 

@@ -90,6 +90,8 @@ pub struct Sampled {
     /// The matches whose witness the query did not wait for. Non-matches need not be here, since
     /// any that has no witness counts as not awaited.
     pub not_awaited: BTreeSet<AgentId>,
+    /// By part, all the seats that rank under this cutoff, if the sweep has found those.
+    pub ranked: Option<(Cutoff, Vec<Seats>)>,
 }
 
 impl Sampled {
@@ -241,14 +243,21 @@ impl Collected {
         )
     }
 
-    /// See [`Members::low`]. It ranks the fleet once at most, and not at all for a lookup.
+    /// See [`Members::low`]. It ranks the fleet only if the sweep has not ranked enough of it.
     fn low_ranked(&self, hosts: &HostSets) -> Vec<AgentId> {
-        let Sampled { matches, complement, .. } = &self.sampled;
+        let (Sampled { matches, complement, ranked, .. }, topology) =
+            (&self.sampled, &self.receipts.topology);
         let cutoffs = [matches, complement].map(Sketch::cutoff);
         let mut low = Vec::new();
         if let Some(highest) = cutoffs.into_iter().filter(|&it| it != Cutoff::ALL).max() {
-            let is_low = |it: &&AgentId| highest.covers(Rank::of(&matches.key, **it));
-            low.extend(self.receipts.topology.members.iter().filter(is_low));
+            let is_low = |it: &AgentId| highest.covers(Rank::of(&matches.key, *it));
+            low = match ranked.as_ref().filter(|it| highest <= it.0) {
+                Some((_, seats)) => {
+                    let parts = seats.iter().enumerate();
+                    parts.flat_map(|(part, &it)| topology.agents(part, it)).filter(is_low).collect()
+                }
+                None => topology.members.iter().copied().filter(is_low).collect(),
+            };
         }
         match cutoffs {
             [_, Cutoff::ALL] => low.extend(self.receipts.agents(Presence::Heard)),

@@ -43,7 +43,8 @@ fn collected(expression: &str) -> Collected {
         impostors: Vec::new(),
         named: None,
     };
-    let sampled = Sampled { matches, complement, witnesses, not_awaited: BTreeSet::new() };
+    let sampled =
+        Sampled { matches, complement, witnesses, not_awaited: BTreeSet::new(), ranked: None };
     let collected = Collected::new(asked, sampled, receipts.into(), EarlierMatches::default());
     Collected { complete: true, parts_not_awaited: vec![1, 2, 3], ..collected }
 }
@@ -123,4 +124,20 @@ fn a_cloned_host_counts_if_it_matches_and_is_otherwise_unheard_and_a_likely_matc
     };
     assert_eq!(with_clones(1), (Some(10), 1, Status::Verified));
     assert_eq!(with_clones(2), (Some(10), 2, Status::Suspect));
+}
+
+#[test]
+fn evidence_is_the_same_however_much_of_the_fleet_its_sweep_had_ranked() {
+    let mut collected = collected("store == 's0' && infected");
+    (10..100).for_each(|n| collected.sampled.complement.insert(AgentId(n)));
+    let (topology, key) = (Arc::clone(&collected.receipts.topology), collected.sampled.matches.key);
+    let own = collected.sampled.complement.cutoff();
+    let under = |cutoff: Cutoff| {
+        let low = topology.members.iter().copied().filter(|&it| cutoff.covers(Rank::of(&key, it)));
+        let mut collected = collected.clone();
+        collected.sampled.ranked = Some((cutoff, topology.seats_of(low)));
+        answer(collected)
+    };
+    let all = [Cutoff(own.0 / 2), own, Cutoff::ALL].map(under);
+    assert!(own != Cutoff::ALL && all.iter().all(|it| *it == answer(collected.clone())));
 }
