@@ -38,6 +38,10 @@ use crate::{
 const MAX_HOSTS: usize = 16;
 const PER: Duration = Duration::from_secs(1);
 
+/// Nor is more than one host in this many looked up. A sweep of so small a fleet costs little more, and tests
+/// its relays.
+const LEAST_MEMBERS_PER_HOST: usize = 10;
+
 /// For how long after its start a sweep shows that relays are not hiding the fleet.
 const VOUCHES_FOR: Duration = Duration::from_secs(2);
 
@@ -98,7 +102,8 @@ impl Querier {
                 && self.paths.contact(agent).is_some()
                 && has_room(store_of(agent))
         };
-        let are_few = (1..=MAX_HOSTS).contains(&hosts.len());
+        let most = MAX_HOSTS.min(self.topology.members.len() / LEAST_MEMBERS_PER_HOST);
+        let are_few = (1..=most).contains(&hosts.len());
         (are_few && hosts.iter().all(should_answer) && Sweep::can_carry(&[prompt])).then_some(hosts)
     }
 

@@ -131,3 +131,14 @@ fn relays_that_hide_a_fifth_from_some_sweeps_get_no_lookups_by_letting_others_th
         world.wait(10);
     }
 }
+
+#[test]
+fn a_question_about_much_of_a_tiny_fleet_is_swept() {
+    let mut world = World::with_stores(12, 2, 6, 3, 1);
+    open_quickly(&mut world);
+    for question in ["n >= 0", "n >= 0", "store == 's0'"] {
+        let sweeps = world.sweeps.len();
+        assert_eq!(world.ask(question).status, Status::Verified);
+        assert_eq!(world.sweeps.len(), sweeps + 1, "{question}");
+    }
+}
