@@ -148,8 +148,11 @@ impl Store {
         }
         batch.insert(&self.state, keys::HEAD, encode(&head));
         self.commit(batch)?;
-        if let Outcome::Changed(Changed::Done(_)) = outcome {
-            self.wake_watches()?;
+        // A scan for the tables' revisions would step over every one that they have lately had.
+        if let Outcome::Changed(Changed::Done(revision)) = outcome
+            && let EntryPayload::Normal(Command::Change { change, .. }) = &entry.payload
+        {
+            change.writes.iter().for_each(|write| self.watches.raise(&write.table, revision));
         }
         Ok(outcome)
     }

@@ -392,9 +392,7 @@ impl Querier {
         if saved.coverage.fleet.heard > 0 && self.fleet.last_heard.swept_at < Some(unix_ms) {
             self.fleet.pings.end_silence();
         }
-        // An answer that did not wait for every host does not show which of them are silent.
-        let is_whole = saved.complete && saved.hosts.not_asked.is_empty();
-        if self.fleet.last_heard.swept_at < Some(unix_ms) && is_whole {
+        if self.fleet.last_heard.swept_at < Some(unix_ms) && saved.shows_whole_fleet() {
             self.fleet.own_sweep = None;
             let absent = saved.hosts.absent(|_| true);
             self.fleet.last_heard.update(unix_ms, saved.registry_version, absent);
@@ -433,7 +431,7 @@ impl Querier {
         if sweep.awaited().is_empty() && !std::mem::replace(&mut sweep.is_accounted, true) {
             self.fleet.account(now, sweep);
         }
-        self.vouch(sweep);
+        self.vouch(now, sweep);
         let mut given = 0;
         for index in 0..sweep.queries.len() {
             if !sweep.queries[index].is_answered

@@ -39,6 +39,11 @@ impl LowRanks {
         }
     }
 
+    /// By part, all the seats that rank under some cutoff.
+    pub fn known(&self) -> Option<(Cutoff, Vec<Seats>)> {
+        if let Self::Known(low) = self { Some((LOW, low.clone())) } else { None }
+    }
+
     /// Those of a part's `seats` that `sketch` could still take.
     pub fn candidates(&self, sketch: &Sketch, part: usize, seats: Seats) -> Seats {
         match self {

@@ -278,7 +278,8 @@ impl OpenQuery {
         let not_awaited =
             lacking.into_iter().filter(|&it| are_few || !self.was_requested(it)).collect();
         let (matches, complement) = (self.sketch.clone(), self.complement.clone());
-        (asked, Sampled { matches, complement, witnesses, not_awaited })
+        let ranked = self.low_ranks.known();
+        (asked, Sampled { matches, complement, witnesses, not_awaited, ranked })
     }
 
     /// The agent's witness, if it came and agrees with the agent's receipt.
