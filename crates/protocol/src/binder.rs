@@ -244,3 +244,77 @@ impl<L, R> Bundle<L, R> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tallyproof_registry::{Bytes, QuerierId, SecretKey};
+    use tallyproof_sketch::Serial;
+
+    use super::*;
+    use crate::wire::{Contents, Prompt, Sweep};
+
+    const START: Time = Time { micros: 0 };
+
+    /// As its querier has it, and as it comes with a request. It needs three pages.
+    fn sweep(number: u32) -> [SignedSweep; 2] {
+        let prompts = Vec::from_iter((0..90).map(|n| Prompt::from(&*blake3::hash(&[n]).to_hex())));
+        let (prompts, definitions) = (&Vec::from_iter(&prompts), &Default::default());
+        let serial = Serial { querier: QuerierId(0), boot: Bytes([0; 4]), number };
+        let contents = Contents { prompts, hint: Default::default(), definitions };
+        let sent = Sweep::new(serial, 1, Bytes([2; 16]), contents, &Bytes([1; 32]))
+            .sign(&SecretKey::from_seed([3; 32]));
+        assert_eq!(sent.pages_needed(), 3);
+        let read = SignedSweep::parse(sent.id(), &sent.bytes).unwrap();
+        [sent, read]
+    }
+
+    #[test]
+    fn a_request_is_told_once_how_many_pages_it_lacks_and_those_of_different_links_add_up() {
+        let ([sent, read], mut binder) = (sweep(0), Binder::default());
+        sent.draw_pages(1, 1).for_each(|it| binder.take(START, 'a', it));
+        assert!(binder.bind(START, ('a', read), ("request", true)).is_none());
+        assert!(binder.poll(START).is_none());
+        assert!(matches!(binder.poll(START + QUIET), Some(Due::Short { pages: 2, .. })));
+        sent.draw_pages(2, 1).for_each(|it| binder.take(START + QUIET, 'a', it));
+        assert!(binder.poll(START + 2 * QUIET).is_none());
+
+        sent.draw_pages(3, 2).for_each(|it| binder.take(START + 2 * QUIET, 'b', it));
+        let Some(Due::Whole(whole, _)) = binder.poll(START + 2 * QUIET) else { panic!("short") };
+        assert_eq!(whole.to_copy(), sent.to_copy());
+        assert!(binder.bundles.is_empty());
+    }
+
+    #[test]
+    fn a_link_that_forges_and_floods_spoils_only_its_own_pages_and_is_kept_little_of() {
+        let ([sent, read], mut binder) = (sweep(0), Binder::default());
+        let mut honest = sent.draw_pages(1, 4);
+        binder.take(START, 'a', honest.next().unwrap());
+        assert!(binder.bind(START, ('a', read.clone()), ((), false)).is_none());
+        for (n, page) in (0..).zip(sent.draw_pages(2, 2000)) {
+            let sweep = if n < 100 { page.sweep } else { Bytes([(n / 100) as u8; 8]) };
+            binder.take(
+                START,
+                'b',
+                Page { sweep, bytes: vec![7; page.bytes.len()].into(), ..page },
+            );
+        }
+        let kept = binder.bundles.iter().flat_map(|it| &it.sheaves).map(|it| it.pages.len());
+        assert!(kept.sum::<usize>() <= MAX_SWEEPS * MAX_PAGES + 1);
+
+        honest.for_each(|it| binder.take(START, 'a', it));
+        assert_eq!(binder.bind(START, ('a', read), ((), false)).unwrap().to_copy(), sent.to_copy());
+    }
+
+    #[test]
+    fn a_text_that_another_node_has_bound_does_not_stand_in_for_pages_that_are_missing_or_forged() {
+        let ([sent, _], mut binder) = (sweep(0), Binder::default());
+        let mut bind = |pages: Vec<Page>| {
+            pages.into_iter().for_each(|it| binder.take(START, 'a', it));
+            binder.bind(START, ('a', sent.clone()), ((), false)).is_some()
+        };
+        let forged =
+            sweep(1)[0].draw_pages(2, 1).map(|it| Page { sweep: sent.id(), ..it }).collect();
+        assert!(!bind(sent.draw_pages(1, 2).collect()) && !bind(forged));
+        assert!(bind(sent.draw_pages(3, 4).collect()));
+    }
+}

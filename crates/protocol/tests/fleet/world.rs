@@ -393,10 +393,10 @@ impl World {
                 Event::Late(late) => self.late.push(*late),
                 Event::Refused(ticket) => assert!(self.replies.insert(ticket, None).is_none()),
                 Event::Collected(ticket, collected) => {
-                    let impostors = collected.warn_of_impostors();
+                    let warnings = [collected.warn_of_impostors(), collected.warn_of_old_agents()];
                     let (mut answer, evidence) = collected.conclude();
                     assert_eq!(evidence.verify(&self.registry).as_ref(), Ok(&answer));
-                    answer.warn(impostors);
+                    answer.warn(warnings.into_iter().flatten());
                     assert!(self.replies.insert(ticket, Some(answer)).is_none());
                     self.evidence = Some(evidence);
                 }

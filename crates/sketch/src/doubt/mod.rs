@@ -74,7 +74,8 @@ pub enum Doubt {
     MatchesForgotten,
     /// Unheard hosts have an agent that cannot read this release's datagrams.
     AgentsOutdated,
-    /// Some matches have an agent that is too old to send the value of `group_by`.
+    /// Some matches have an agent that is too old to send the value of `group_by`, or some hosts one
+    /// that is too old to read a paged sweep.
     AgentsTooOld,
 
     /// A code of a later release.

@@ -131,6 +131,10 @@ impl Deserializer<'static> for &mut Maker<'_> {
         visitor.visit_borrowed_bytes(vec![self.next(), self.next()].leak())
     }
 
+    fn deserialize_byte_buf<V: Visitor<'static>>(self, visitor: V) -> Result<V::Value, Error> {
+        self.deserialize_bytes(visitor)
+    }
+
     fn deserialize_option<V: Visitor<'static>>(self, visitor: V) -> Result<V::Value, Error> {
         if self.is_filled { visitor.visit_some(self) } else { visitor.visit_none() }
     }
@@ -185,7 +189,7 @@ impl Deserializer<'static> for &mut Maker<'_> {
 
     serde::forward_to_deserialize_any! {
         <W: Visitor<'static>>
-        i8 i16 i32 i64 i128 f32 char byte_buf unit unit_struct tuple_struct map identifier ignored_any
+        i8 i16 i32 i64 i128 f32 char unit unit_struct tuple_struct map identifier ignored_any
     }
 }
 

@@ -27,6 +27,8 @@ pub struct Receipts {
     old: Vec<Seats>,
     /// How many have shown that theirs can.
     marked: u64,
+    /// That of this sweep.
+    form: Form,
     /// The hosts that have given notice of being off, before the sweep or while unheard in it, by part.
     pub noticed: Vec<Seats>,
     /// The hosts that were away, and those that were cut off, when the sweep began, indexed by part.
@@ -67,6 +69,7 @@ struct Findings {
 pub struct Opened {
     pub part: usize,
     pub seats: Seats,
+    form: Form,
     old: Seats,
     marked: u64,
     hosts: Vec<(u8, AgentId)>,
@@ -133,6 +136,7 @@ impl Opened {
         Some(Self {
             part,
             seats: aggregate.seats() - heard,
+            form: sweep.sweep.form(),
             old,
             marked,
             hosts,
@@ -235,6 +239,7 @@ impl Receipts {
             bypassed: nobody.clone(),
             old: nobody.clone(),
             marked: 0,
+            form: Form::Plain,
             noticed: topology.seats_of(absences.switched_off.iter().copied()),
             away,
             dormant,
@@ -298,7 +303,7 @@ impl Receipts {
         }
         self.heard[new.part] |= new.seats;
         self.old[new.part] |= new.old;
-        self.marked += new.marked;
+        (self.marked, self.form) = (self.marked + new.marked, new.form);
         if let Some(&(last, _)) = new.hosts.last().filter(|_| new.grouped() > 0) {
             self.grouped = new.grouped();
             self.fingerprints.resize_with(self.heard.len(), Arc::default);
@@ -323,9 +328,10 @@ impl Receipts {
         }
     }
 
-    /// The hosts whose agents cannot read pages.
-    pub fn old_agents(&self) -> impl Iterator<Item = AgentId> {
-        (0..self.old.len()).flat_map(|part| self.topology.agents(part, self.old[part]))
+    /// Those of these hosts, by part, whose agents could not read this sweep.
+    pub fn too_old(&self, hosts: &[Seats]) -> impl Iterator<Item = AgentId> {
+        let parts = (0..self.old.len()).filter(|_| self.form == Form::Paged);
+        parts.flat_map(move |part| self.topology.agents(part, self.old[part] & hosts[part]))
     }
 
     /// Whether relays may be hiding a fifth of the fleet, going by what they have yet to bring. While
