@@ -576,6 +576,7 @@ impl Sweeper {
             warnings.extend(doubts.apply(&mut collected));
             warnings.extend(collected.warn_of_returns());
             warnings.extend(collected.warn_of_impostors());
+            warnings.extend(collected.warn_of_old_agents());
             warnings.extend(outsiders.apply(&mut collected, &prompt, &fleet));
             warnings.extend(recalled.warning(&collected));
             let (mut answer, evidence) = collected.conclude();

@@ -2,6 +2,7 @@
 
 mod clones;
 mod impostors;
+mod old_agents;
 mod outsiders;
 mod returns;
 mod stale;
