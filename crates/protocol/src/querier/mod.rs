@@ -52,7 +52,7 @@ pub use self::{
     pace::Pace,
     paths::PathState,
     progress::Progress,
-    queue::Ticket,
+    queue::{Capacity, Ticket},
     scope::{Scope, Scoping, TooCostly},
     sweep::Timeline,
     takeover::{Claim, Copies, Reach},
@@ -72,6 +72,8 @@ pub struct Querier {
     next_ticket: Ticket,
     topology: Arc<Topology>,
     queue: Queue,
+    /// See [`Self::set_gathering`].
+    gathering: Duration,
     lookups: Lookups,
     /// Oldest first.
     sweeps: Vec<OpenSweep>,
@@ -126,6 +128,7 @@ impl Querier {
             next_ticket: Ticket(rng.random::<u32>().into()),
             topology,
             queue: Queue::default(),
+            gathering: Duration::ZERO,
             lookups: Lookups::default(),
             sweeps: Vec::new(),
             closed: Vec::new(),
@@ -188,7 +191,7 @@ impl Querier {
         question: (Prompt, Scope),
         budget: Duration,
     ) -> Result<Ticket, Overloaded> {
-        (self.room(now) > 0).then_some(()).ok_or(Overloaded)?;
+        (self.room_for(now, &question.0) > 0).then_some(()).ok_or(Overloaded)?;
         self.enqueue((now, unix_ms), question, budget, Queue::push)
     }
 
@@ -389,9 +392,7 @@ impl Querier {
         if saved.coverage.fleet.heard > 0 && self.fleet.last_heard.swept_at < Some(unix_ms) {
             self.fleet.pings.end_silence();
         }
-        // An answer that did not wait for every host does not show which of them are silent.
-        let is_whole = saved.complete && saved.hosts.not_asked.is_empty();
-        if self.fleet.last_heard.swept_at < Some(unix_ms) && is_whole {
+        if self.fleet.last_heard.swept_at < Some(unix_ms) && saved.shows_whole_fleet() {
             self.fleet.own_sweep = None;
             let absent = saved.hosts.absent(|_| true);
             self.fleet.last_heard.update(unix_ms, saved.registry_version, absent);
@@ -430,7 +431,7 @@ impl Querier {
         if sweep.awaited().is_empty() && !std::mem::replace(&mut sweep.is_accounted, true) {
             self.fleet.account(now, sweep);
         }
-        self.vouch(sweep);
+        self.vouch(now, sweep);
         let mut given = 0;
         for index in 0..sweep.queries.len() {
             if !sweep.queries[index].is_answered

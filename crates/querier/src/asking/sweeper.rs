@@ -576,6 +576,7 @@ impl Sweeper {
             warnings.extend(doubts.apply(&mut collected));
             warnings.extend(collected.warn_of_returns());
             warnings.extend(collected.warn_of_impostors());
+            warnings.extend(collected.warn_of_old_agents());
             warnings.extend(outsiders.apply(&mut collected, &prompt, &fleet));
             warnings.extend(recalled.warning(&collected));
             let (mut answer, evidence) = collected.conclude();
@@ -587,7 +588,7 @@ impl Sweeper {
             presence.outdated.explain(&mut answer, &evidence.statement.hosts);
             answer.warn(presence.warn_of_notices(&evidence.statement));
             if !answer.has_empty_scope() {
-                let misspelt = spelling::warnings(&fleet.registry(), &prompt.expression);
+                let misspelt = spelling::warnings(&fleet, &prompt.expression);
                 answer.warn(misspelt.into_iter().map(|it| Doubt::Wording.saying(it)));
             }
             let followed = Followed::new(&evidence.statement, asked, doubted);
