@@ -239,3 +239,52 @@ fn a_missing_host_is_still_asked_after_the_wait_for_it_has_ended() {
     let last = ordered.try_iter().last().unwrap();
     assert!(answered_at + ms(160) < last && last < began + ms(1750), "{:?}", last - began);
 }
+
+/// In its first ten sweeps, a querier takes it that any host may be slow.
+fn wary_fleet() -> World {
+    let mut world = World::with_stores(1200, 12, 12, 3, 1);
+    world.loss = 0.0;
+    (0..3).for_each(|_| _ = world.time("n < 0", 0));
+    world
+}
+
+#[test]
+fn a_dead_host_is_given_the_time_of_a_slow_one_in_only_one_sweep() {
+    let mut world = wary_fleet();
+    world.unplug(|n| n == 600);
+    let [first, second] = [(); 2].map(|()| world.time("n < 30", 30));
+    assert!(first > ms(1000) && second < ms(700), "{first:?}, then {second:?}");
+}
+
+#[test]
+fn a_late_host_does_not_extend_the_wait_for_its_dead_neighbours() {
+    let [alone, with_late] = [0, 900].map(|delay_ms| {
+        let mut world = wary_fleet();
+        let late = world.agent_port(612);
+        world.unplug(|n| [624, 636, 648].contains(&n));
+        world.hold_back(move |port| port == late, delay_ms);
+        let (answer, wait) = timed(&mut world, "n < 30");
+        assert_eq!((answer.count, answer.unheard_count), (Some(30), 3));
+        wait
+    });
+    assert!(with_late < alone + ms(50), "{with_late:?}, and {alone:?} without it");
+}
+
+/// The answer must say whether the path with no relay to that store worked.
+#[test]
+fn a_host_that_is_down_in_a_far_store_costs_no_second_trip() {
+    let mut world = World::with_stores(1200, 120, 12, 3, 1);
+    world.loss = 0.0;
+    world.slow_down(5..6, 650);
+    world.open_direct_paths();
+    world.warm_up();
+    let usual = world.time("n % 120 == 1", 10);
+    world.unplug(|n| n == 5);
+    for _ in 0..3 {
+        world.ask("n < 0");
+        world.wait(3);
+    }
+    let (answer, wait) = timed(&mut world, "n % 120 == 1");
+    assert_eq!((answer.unheard_count, answer.direct_path.was_down), (1, false));
+    assert!(wait < usual + ms(300), "{wait:?}, and {usual:?} is usual");
+}

@@ -42,7 +42,7 @@ impl FleetState {
             trips_ms: it.trips.samples().map(|it| it.as_millis() as u16).collect(),
             missed: it.missed,
             resting: it.resting,
-            slow: [it.slow, it.very_slow].map(|it| (it.at(now), it.until - now)),
+            slow: [&it.slow, &it.very_slow].map(|it| (it.at(now), it.until() - now)),
             primary: it.primary,
         };
         let parts = self.parts.iter().map(|(&id, it)| (id, lesson(it))).collect();
@@ -58,7 +58,11 @@ impl FleetState {
             for (source, ms) in (0..=u32::MAX).rev().zip(trips_ms) {
                 trips.add(now, source, Duration::from_millis(ms.into()));
             }
-            let [slow, very_slow] = slow.map(|(seats, left)| Lately { seats, until: now + left });
+            let [slow, very_slow] = slow.map(|(seats, left)| {
+                let mut lately = Lately::default();
+                lately.add(now, seats, now + left);
+                lately
+            });
             let learned =
                 Learned { trips, missed, resting, slow, very_slow, primary, ..Learned::default() };
             self.parts.insert(id, learned);

@@ -2,6 +2,7 @@
 //!
 //! A host's silence on that path shows that it has stopped only if a host of the same store answers
 //! there. So where one is missing, a neighbour that the relays have brought is asked as a *canary*.
+//! A far store has no time for one trip after another, so its canaries are asked before that too.
 
 use std::{
     collections::{BTreeMap, HashSet},
@@ -11,7 +12,7 @@ use std::{
 use rand::{Rng, RngExt};
 use tallyproof_registry::StoreId;
 
-use super::{Presence, Receipts, direct::TRIES};
+use super::{Flow, Presence, Receipts, direct::TRIES};
 use crate::{Outbox, Time, querier::paths::Paths, tuning::TUNING, wire::SignedSweep};
 
 #[derive(Default)]
@@ -55,7 +56,7 @@ impl Canaries {
     pub fn send(
         &mut self,
         now: Time,
-        (sweep, receipts): (&SignedSweep, &Receipts),
+        (sweep, receipts, flows): (&SignedSweep, &Receipts, &[Flow]),
         (paths, round_trip): (&Paths, impl Fn(usize) -> Duration),
         rng: &mut impl Rng,
         out: &mut Outbox,
@@ -67,18 +68,25 @@ impl Canaries {
                 || parts().filter(|&it| !receipts.seats(it, Presence::Unheard).is_empty());
             let is_due = owed.next_at <= now && owed.until.is_none_or(|until| now < until);
             if is_due && lacking().next().is_some() {
-                let heard = |part| topology.agents(part, receipts.seats(part, Presence::Heard));
-                let heard = Vec::from_iter(parts().flat_map(heard));
-                let (before, after) = heard.split_at(rng.random_range(0..=heard.len()));
+                let is_heard =
+                    parts().any(|it| flows[it].heard > 0 || !receipts.bypassed[it].is_empty());
+                let running = |part: usize| match (is_heard, flows[part].outlook.is_far) {
+                    (false, true) => flows[part].expected,
+                    _ => receipts.seats(part, Presence::Heard),
+                };
+                let hosts = Vec::from_iter(parts().flat_map(|it| topology.agents(it, running(it))));
+                let (before, after) = hosts.split_at(rng.random_range(0..=hosts.len()));
                 let open = after
                     .iter()
                     .chain(before)
                     .find_map(|&it| Some((it, paths.open(now, it, topology)?)));
                 if let Some(canary) = open {
                     topology.call(now, canary, (sweep, &[]), out);
-                    owed.until.get_or_insert_with(|| now + round_trip(owed.part) + TRIES);
+                    if is_heard {
+                        owed.until.get_or_insert_with(|| now + round_trip(owed.part) + TRIES);
+                    }
                 }
-                if !heard.is_empty() {
+                if !hosts.is_empty() {
                     owed.next_at = now + TUNING.longest_pause * 2 / 3;
                 }
             }

@@ -15,8 +15,8 @@ use tallyproof_registry::AgentId;
 use tallyproof_sketch::{DirectPath, Sketch, Witness};
 
 use super::{
-    Flow, OpenQuery, OpenSweep, Presence, Receipts, canaries::Canaries, flow::Phase,
-    receipts::Opened, replies::TEACHES_FOR,
+    Flow, OpenQuery, OpenSweep, Presence, Receipts, canaries::Canaries, receipts::Opened,
+    replies::TEACHES_FOR,
 };
 use crate::{
     Outbox, Time,
@@ -45,8 +45,6 @@ const MAX_OVERDUE: usize = Sketch::MATCHES + Sketch::NON_MATCHES;
 pub struct Direct {
     /// The most hosts to have asked for that no relay has brought. A collector may bring more.
     bound: usize,
-    /// How many more may be asked while the relays could still bring them.
-    early: usize,
     /// In near stores and in far ones, so that neither can use up the room of the other.
     more_witnesses: [usize; 2],
     latest_at: Time,
@@ -87,7 +85,7 @@ struct Asked {
     /// Whether its store has any, and its hosts are enough to be worth the time that they take.
     has_collectors: bool,
     round_trip: Duration,
-    /// When its latest hosts were first asked, and when any was last heard here.
+    /// When its latest hosts were first asked, and when one of many was last heard here.
     asked_at: Time,
     heard_at: Time,
     /// Whether they have been asked for long enough that their silence shows them to be down.
@@ -111,7 +109,6 @@ impl Direct {
     pub fn new(all_started_at: Time, bound: usize, parts: usize) -> Self {
         Self {
             bound,
-            early: (bound / 4).max(bound.min(usize::from(u8::MAX))),
             more_witnesses: [0; 2],
             latest_at: all_started_at + AT_THE_LATEST,
             reachable: vec![None; parts],
@@ -121,6 +118,11 @@ impl Direct {
             canaries: Canaries::default(),
             recall: None,
         }
+    }
+
+    /// How many hosts may be asked at a time while the relays could still bring them.
+    fn early(&self) -> usize {
+        (self.bound / 4).max(self.bound.min(usize::from(u8::MAX)))
     }
 
     /// Only first tries outlast the query's last moment. That is its own, since a later question of
@@ -200,7 +202,7 @@ impl Asked {
         self.asked_at + self.round_trip + TRIES * if self.has_collectors { 2 } else { 1 }
     }
 
-    /// Each reply shows that more may come.
+    /// While many are missing, each reply shows that more may come.
     fn waits_until(&self) -> Time {
         self.heard_at + self.round_trip + TRIES
     }
@@ -243,7 +245,8 @@ impl OpenSweep {
         let Direct { canaries, asked, waits, .. } = &mut self.direct;
         let round_trip = |part| round_trip((part, &self.flows[part]), topology, paths);
         canaries.want(asked.keys().copied(), receipts, paths);
-        let owed = canaries.send(now, (&self.signed, receipts), (paths, round_trip), rng, out);
+        let sweep = (&self.signed, receipts, &self.flows[..]);
+        let owed = canaries.send(now, sweep, (paths, round_trip), rng, out);
         waits.extend(owed.into_iter().map(|(part, until)| Wait {
             part,
             tried_at: Time::default(),
@@ -256,6 +259,7 @@ impl OpenSweep {
                 method => method,
             };
             let expected = asked.receipts.seats - receipts.seats(part, Presence::Heard);
+            asked.has_collectors &= expected.len() > TUNING.few_hosts;
             let (tried_at, until) = (asked.tried_at(), asked.waits_until());
             asked.has_had_its_tries = tried_at <= now;
             waits.extend((!expected.is_empty()).then_some(Wait { part, tried_at, until }));
@@ -334,8 +338,8 @@ impl OpenSweep {
                 && flow.due_at() <= now
                 && only_just_fits(round_trip((part, flow), topology, paths));
             // While its relays are still bringing many, asking for those again would only fill a narrow link.
-            let is_streaming =
-                unheard.len() > TUNING.few_hosts && now < flow.news_at + flow.outlook.trip;
+            let is_streaming = (unheard & flow.expected).len() > TUNING.few_hosts
+                && now < flow.news_at + flow.outlook.trip;
             let is_needed = is_final && !is_streaming
                 || is_pressed
                 || self.awaited.binary_search(&part).is_err();
@@ -345,13 +349,15 @@ impl OpenSweep {
                 true => {
                     has_room && flow.is_contested(now) && flow.news_at + flow.outlook.trip <= now
                 }
-                false if self.terms.patience <= TUNING.short_patience => {
+                // Most of the last few come by themselves, if they have the time.
+                false => {
+                    let spare = self.terms.patience.saturating_sub(flow.outlook.trip + TRIES);
                     let was_retried = flow.news_at + TUNING.queueing <= now;
-                    flow.heard > 0 && flow.is_overdue(now) && (has_room || was_retried)
+                    flow.heard > 0
+                        && flow.is_overdue(now)
+                        && flow.bulk_at + spare.min(TUNING.short_patience) <= now
+                        && (has_room || was_retried)
                 }
-                false if flow.outlook.is_far => flow.heard > 0,
-                // Where hosts are often slow, most come by themselves.
-                false => has_room && matches!(flow.phase, Phase::Stragglers { .. }),
             };
             if is_needed || is_quiet {
                 let has_path = |&seat: &u8| paths.contact(topology.host(part, seat).0).is_some();
@@ -365,6 +371,17 @@ impl OpenSweep {
             }
         }
         let mut room = direct.bound.saturating_sub(in_use);
+        // More asking would only add to the load that has made so many hosts late.
+        let is_strained = is_lagging || self.heard == 0;
+        // Whole parts in an outage must not keep out the last few hosts of the others.
+        let mut early = if is_strained { 0 } else { direct.early().saturating_sub(in_use) };
+        due.sort_by_key(|it| it.1.len());
+        due.retain(|&(part, seats, is_needed)| {
+            let is_taken =
+                is_needed || early.checked_sub(seats.len()).map(|left| early = left).is_some();
+            direct.waits.extend((!is_taken).then_some(Wait::untried(part)));
+            is_taken
+        });
         let fit =
             |due: &[(usize, Seats, bool)]| due.iter().map(|it| it.1.len()).sum::<usize>() <= room;
         if !fit(&due) {
@@ -373,10 +390,7 @@ impl OpenSweep {
                 self.queries.iter().any(|query| !query.is_answered && query.is_about(it.0))
             });
         }
-        let fits = fit(&due);
-        // More asking would only add to the load that has made so many hosts late.
-        let is_strained = is_lagging || self.heard == 0;
-        if !fits {
+        if !fit(&due) {
             // No relay can tell whom it may still hide. The parts that most questions need go first,
             // and of those the hosts that relays have cut off before.
             due.shuffle(rng);
@@ -387,12 +401,9 @@ impl OpenSweep {
             });
             room = if is_final && !is_strained { room } else { 0 };
         }
-        for (part, seats, is_needed) in due {
-            let is_early = !is_needed && !is_strained && seats.len() <= direct.early;
-            let taken: Seats =
-                seats.iter().take(if is_needed || is_early { room } else { 0 }).collect();
+        for (part, seats, _) in due {
+            let taken: Seats = seats.iter().take(room).collect();
             room -= taken.len();
-            direct.early -= if is_early { taken.len() } else { 0 };
             if taken != seats {
                 direct.left_out.push((part, (seats - taken).len()));
                 direct.waits.extend((!is_final).then_some(Wait::untried(part)));
@@ -534,15 +545,24 @@ impl OpenSweep {
             }
             return None;
         };
-        asked.heard_at = asked.heard_at.max(now);
+        if (asked.receipts.seats - heard).len() > TUNING.few_hosts {
+            asked.heard_at = asked.heard_at.max(now);
+        }
         // As for a receipt that a relay brings, or relays could keep a slow host from ever being awaited.
         if now - self.started_at < TEACHES_FOR {
             let topology = &self.receipts.topology;
             topology.agents(part, new.seats).for_each(|it| fleet.expect(now, topology, it));
-            if asked.tried_at().max(self.flows[part].late_at(TUNING.short_patience)) < now {
-                let flow = &mut self.flows[part];
+            let flow = &mut self.flows[part];
+            if asked.tried_at().max(flow.late_at(TUNING.short_patience)) < now {
                 flow.allow_for_slow_witnesses(now, new.seats);
-                fleet.note_slow(now, topology.parts[part].id, new.seats, flow.is_very_late(now));
+                if !flow.is_covered(now, fleet.patience(now)) {
+                    fleet.note_slow(
+                        now,
+                        topology.parts[part].id,
+                        new.seats,
+                        flow.is_very_late(now),
+                    );
+                }
             }
         }
         self.queries.iter_mut().for_each(|query| query.vet(&mut new));

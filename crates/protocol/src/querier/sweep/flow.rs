@@ -52,6 +52,8 @@ pub struct Flow {
     pub absent: Seats,
     /// Those of `absent` that have merely missed the latest sweeps.
     pub resting: Seats,
+    /// The hosts that another sweep has just waited for in vain.
+    pub missed: Seats,
     pub heard: usize,
     /// How many of those had been resting.
     returned: usize,
@@ -84,6 +86,7 @@ impl Flow {
             expected: seats - resting - excused,
             absent: seats & (resting | excused),
             resting,
+            missed: Seats::default(),
             heard: 0,
             returned: 0,
             sample: None,
@@ -189,6 +192,11 @@ impl Flow {
     /// holds news for a moment.
     pub fn late_at(&self, lateness: Duration) -> Time {
         self.bulk_at + lateness + TUNING.shortest_pause + self.outlook.slack
+    }
+
+    /// Whether a host that comes now is no later than the fleet's `patience` allows for, even with a retry.
+    pub fn is_covered(&self, now: Time, patience: Duration) -> bool {
+        patience >= TUNING.wary_patience && now < self.late_at(TUNING.wary_patience)
     }
 
     pub fn due_at(&self) -> Time {

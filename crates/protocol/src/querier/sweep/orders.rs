@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::Rng;
 
 use super::{
-    OpenSweep,
+    OpenSweep, Presence,
     flow::{Flow, Outlook, Phase},
     patience::Terms,
     routes::{copies, fewer, routes},
@@ -51,13 +51,20 @@ impl OpenSweep {
 
     /// Orders are first repeated once their replies are overdue.
     pub(super) fn repeat_at(&self, flow: &Flow, orders: &Retry) -> Time {
-        let (timeout, queue) = (flow.outlook.trip + flow.outlook.slack, self.survey.queue());
+        let (timeout, queue) = (flow.outlook.trip + flow.outlook.slack, self.queue_for(flow));
         // With few routes, repeats are small and often lost, so they do not back off.
         let due_at = match flow.outlook.routes < ROUTES_TO_RELAY {
             true => orders.sent_at + TUNING.shortest_pause + queue,
             false => orders.due_at(timeout / 2, queue),
         };
         due_at.max(orders.began_at + timeout + queue)
+    }
+
+    /// How much longer a repeat waits while many are due. Once most hosts are in, the parts that lack
+    /// most of theirs have met losses and no queue, and all their hosts' patience has yet to begin.
+    fn queue_for(&self, flow: &Flow) -> Duration {
+        let is_left_behind = flow.lacks_most() && self.survey.pending * 3 < self.heard;
+        if is_left_behind { Duration::ZERO } else { self.survey.queue() }
     }
 
     /// Whether an answer that cannot yet be verified is waiting for more than its flows would.
@@ -86,7 +93,7 @@ impl OpenSweep {
             return Some(Time::NEVER);
         }
         // Its relays go on asking by themselves, so single hosts need only a few rounds in their time.
-        let pause = if flow.lacks_bulk() {
+        let pause = if flow.lacks_bulk() || flow.outlook.is_far {
             Duration::ZERO
         } else {
             self.terms.patience.min(TUNING.wary_patience) / 4
@@ -100,7 +107,7 @@ impl OpenSweep {
                     true if has_room => flow.bulk_at + TUNING.longest_pause,
                     true => flow.news_at + TUNING.longest_pause,
                     false => (flow.bulk_at + pause).max(flow.news_at + TUNING.shortest_pause / 2),
-                } + self.survey.queue();
+                } + self.queue_for(flow);
                 quiet_at
                     .min(flow.outlook.asked_at + TUNING.wary_patience + TUNING.longest_pause)
                     .max(self.repeat_at(flow, &flow.orders))
@@ -113,7 +120,7 @@ impl OpenSweep {
         })
     }
 
-    /// The first round is the primary's. The others only ask for the absent hosts, any of which may be back,
+    /// The first round is the primary's. The others only ask for the absent hosts that may well be back,
     /// in case the primary hides that. All share the later rounds.
     pub(super) fn order_receipts(&mut self, now: Time, part: usize, fleet: &FleetState) {
         // A part that has yet to bring anything goes by the rest of its store.
@@ -135,10 +142,15 @@ impl OpenSweep {
             }
             same => same,
         };
+        // A host that has long been away knocks or checks in when it is back, and is then expected.
+        let is_checked =
+            (self.signed.sweep.serial.number as usize + part).is_multiple_of(SWEEPS_TO_ASK_ALL);
+        let away =
+            if is_checked { Seats::default() } else { self.receipts.seats(part, Presence::Away) };
         let some = |hosts| some_of(hosts, self.signed.sweep.serial.number as usize);
         // Hosts come back to an open store at any time, and to a dark one all together.
         let probes = match flow.resting.is_empty() {
-            _ if round == 0 && !flow.expected.is_empty() => flow.absent,
+            _ if round == 0 && !flow.expected.is_empty() => flow.absent - away,
             true if flow.heard == 0 => some(flow.absent),
             _ => some(flow.resting),
         } | flow.unnamed();

@@ -10,6 +10,9 @@ use crate::{Time, tuning::TUNING, wire::Seats};
 /// A part's first silence is sat out for this long even after the last moment, since its link may be out.
 const LONGEST_OUTAGE: Duration = Duration::from_millis(1330);
 
+/// A slow host may also lose its first try.
+const RETRY: Duration = Duration::from_millis(280);
+
 /// How patient one query is.
 #[derive(Clone, Copy)]
 pub struct Terms {
@@ -37,8 +40,6 @@ impl UsualWait {
         let silent_for = |it: Duration| {
             (flow.news_at + it).min(terms.last_moment.max(flow.due_at() + it.min(LONGEST_OUTAGE)))
         };
-        // Neighbours seldom crash together, and the more of the tolerance they use, the more they matter.
-        let weight = |hosts: Seats| (hosts.len() as f64 / self.tolerated.max(1) as f64).min(1.0);
 
         if !(flow.absent & missing).is_empty() {
             allow(flow.return_at.min(terms.last_moment.max(flow.due_at())) + TUNING.longest_pause);
@@ -47,27 +48,20 @@ impl UsualWait {
             allow(flow.unnamed_until.min(terms.last_moment));
         }
         if !resting.is_empty() {
-            let share = (long + outlook.trip).mul_f64(weight(resting)).saturating_sub(outlook.trip);
+            // The more of the tolerance they use, the more they matter.
+            let weight = (resting.len() as f64 / self.tolerated.max(1) as f64).min(1.0);
+            let share = (long + outlook.trip).mul_f64(weight).saturating_sub(outlook.trip);
             allow(silent_for(share).min(flow.bulk_at + share));
         }
         if expected.is_empty() {
             return (until, WaitedFor::MissingHosts);
         }
         allow(self.tried_at(flow, terms.last_moment));
-        let together = (expected.len() - 1) as f64 / (2 * TUNING.few_hosts) as f64;
-        allow(silent_for(long.mul_f64((together + weight(expected)).min(1.0))));
-        // A part that was late may be behind a queue, which its repeats meet too.
-        let queue = (flow.news_at - flow.due_at()).min(flow.sample.unwrap_or_default());
-        allow(silent_for((queue / 2).min(long)));
-        // A host that needs all of the patience may also lose its first try.
-        let may_need_it = terms.patience == TUNING.wary_patience
-            || (terms.patience == TUNING.short_patience
-                && !(expected & outlook.nearly_late).is_empty());
-        let retry = match may_need_it {
-            true => TUNING.longest_pause * 3 / 2 - outlook.slack,
-            false => Duration::ZERO,
-        };
-        allow(flow.late_at(terms.patience + retry).min(terms.last_moment));
+        // Neighbours seldom crash together, so many are an outage or a queue.
+        if expected.len() > TUNING.few_hosts.min(self.tolerated) {
+            allow(silent_for(long));
+        }
+        allow(flow.closes_at(expected, terms.patience).min(terms.last_moment));
         if !flow.lacks_most() {
             return (until, WaitedFor::MissingHosts);
         }
@@ -80,7 +74,9 @@ impl UsualWait {
     /// When every relay has had the time for two tries. No host is given up on the word of one relay, even
     /// after the last moment. A primary that gathers receipts early can shorten its part's trip, but not the fleet's.
     fn tried_at(&self, flow: &Flow, last_moment: Time) -> Time {
-        let trip = flow.outlook.trip.max(self.median_trip) + TUNING.shortest_pause;
+        // A part that was late may be behind a queue, which its repeats meet too.
+        let queue = flow.sample.unwrap_or_default().saturating_sub(flow.outlook.trip) / 2;
+        let trip = flow.outlook.trip.max(self.median_trip) + queue + TUNING.shortest_pause;
         match flow.phase {
             Phase::Stragglers { since, shared_since } => {
                 (since + trip).min(last_moment).max(shared_since + trip + TUNING.shortest_pause)
@@ -89,6 +85,20 @@ impl UsualWait {
             Phase::Shared { since } => (since + trip).max(last_moment),
             Phase::Unasked | Phase::Primary => flow.due_at() + TUNING.long_patience,
         }
+    }
+}
+
+impl Flow {
+    /// The fixed time after its bulk at which these few hosts have had their `patience`.
+    fn closes_at(&self, hosts: Seats, patience: Duration) -> Time {
+        let (short, wary) = (TUNING.short_patience, TUNING.wary_patience);
+        let may_be_slow = match patience {
+            // A slow host would have come late to the last sweep, and not missed it.
+            _ if patience == wary => hosts - self.missed,
+            _ if patience == short => hosts & self.outlook.nearly_late,
+            _ => return self.late_at(patience),
+        };
+        if may_be_slow.is_empty() { self.late_at(short) } else { self.bulk_at + wary + RETRY }
     }
 }
 
@@ -146,7 +156,7 @@ mod tests {
     fn a_part_is_waited_for_by_how_many_hosts_it_lacks_and_no_longer_than_the_long_patience() {
         let mut flow = flow(Seats::default());
         assert_eq!(waits_until(&flow), at(1600));
-        for (heard, until) in [(0..60, 1600), (60..96, 725), (96..99, 540)] {
+        for (heard, until) in [(0..60, 1600), (60..96, 540), (96..99, 540)] {
             flow.hear(at(200), seats(heard));
             assert_eq!((waits_until(&flow) - at(0)).as_millis(), until);
         }
