@@ -1,6 +1,7 @@
 //! What the querier has learned about the fleet from earlier sweeps. None of it can change a count,
 //! and after a restart it is learned again within a sweep or two.
 
+mod lately;
 mod lessons;
 
 use std::{
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tallyproof_registry::{AgentId, Registry, RelayId, StoreId};
 use tallyproof_sketch::Proof;
 
+use self::lately::Lately;
 pub use self::lessons::Lessons;
 use super::{
     Topology,
@@ -34,7 +36,7 @@ use crate::{
 /// only knocked so far may lose several knocks in a row.
 const RETURN_SAVED_WITHIN: Duration = Duration::from_secs(125);
 
-/// A part's slow hosts are forgotten once none of its hosts has been overdue for this long.
+/// A slow host is forgotten once it has not been overdue for this long.
 const SLOW_FOR: Duration = Duration::from_secs(600);
 
 /// A querier that has not swept for this long has not been leading, and cannot know who is slow.
@@ -100,7 +102,7 @@ pub struct Learned {
     /// From an order until half of its hosts have been heard.
     pub trips: Estimate,
     /// The hosts that the latest sweep did not hear, and those that the one before did not either.
-    missed: Seats,
+    pub missed: Seats,
     pub resting: Seats,
     /// The hosts that were heard only after the short patience, and after the long one.
     pub slow: Lately,
@@ -115,23 +117,6 @@ pub struct Learned {
     lossy_until: Time,
     /// And that it has sent replies which were later than losses explain.
     pub late_until: Time,
-}
-
-/// Hosts of a part, and until when they count.
-#[derive(Clone, Copy, Default)]
-pub struct Lately {
-    seats: Seats,
-    until: Time,
-}
-
-impl Lately {
-    pub fn at(self, now: Time) -> Seats {
-        if now < self.until { self.seats } else { Seats::default() }
-    }
-
-    fn add(&mut self, now: Time, seats: Seats) {
-        *self = Self { seats: self.at(now) | seats, until: now + SLOW_FOR };
-    }
 }
 
 impl Default for Learned {
@@ -160,9 +145,9 @@ impl Learned {
     /// let them through for every sweep but the one that matters.
     pub fn note_slow(&mut self, now: Time, seats: Seats, is_very_late: bool) {
         if !seats.is_empty() {
-            self.slow.add(now, seats);
+            self.slow.add(now, seats, now + SLOW_FOR);
             if is_very_late {
-                self.very_slow.add(now, seats);
+                self.very_slow.add(now, seats, now + SLOW_FOR);
             }
         }
     }

@@ -340,7 +340,8 @@ impl OpenSweep {
             if !flow.lacks_most() && !flow.expected.is_empty() {
                 let learned = fleet.learned(self.receipts.topology.parts[part].id);
                 let very_slow = learned.very_slow.at(now) & flow.expected;
-                flow.outlook.slow |= very_slow;
+                flow.outlook.slow |= learned.slow.at(now) & flow.expected;
+                flow.missed = learned.missed;
                 flow.outlook.very_slow |= very_slow;
             }
         }

@@ -153,9 +153,7 @@ impl OpenSweep {
         let is_very_late = flow.is_very_late(at);
         let is_working = flow.lacks_bulk() && !(seats & flow.expected).is_empty();
         let had_most = flow.sample.is_some();
-        // The wary patience already covers hosts that are only a little slow.
-        let is_covered =
-            fleet.is_wary(at) && at < flow.late_at(TUNING.wary_patience - TUNING.longest_pause);
+        let is_covered = flow.is_covered(at, fleet.patience(at));
         // Hosts that are late together are behind a queue, unless they alone are that far behind.
         let is_slow = flow.expected.len() <= TUNING.few_hosts || (is_very_late && !is_lagging);
         let is_nearly_late = flow.expected.len() <= TUNING.few_hosts
@@ -163,8 +161,8 @@ impl OpenSweep {
         flow.hear(at, seats);
         let learned = fleet.hear(at, self.receipts.topology.parts[part].id, seats);
         learned.nearly_late -= seats;
+        learned.nearly_late |= if is_nearly_late { seats } else { Seats::default() };
         if is_slow && !is_covered {
-            learned.nearly_late |= if is_nearly_late { seats } else { Seats::default() };
             learned.note_slow(at, seats & flow.overdue, is_very_late);
         }
 
