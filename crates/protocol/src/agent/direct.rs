@@ -1,20 +1,24 @@
 //! An agent's paths to the queriers, which cross no relay.
 //!
 //! A NAT lets in only what answers a datagram, and forgets that within 30 to 60 s. So the agent knocks
-//! at each querier more often than that. What it sends refreshes its NAT even if it is then lost, so
-//! most knocks go once, and get no reply.
+//! at the sweeper more often than the first, and at the other queriers more often than the second. What
+//! it sends refreshes its NAT even if it is then lost, so most knocks go once, and get no reply.
 
 use std::{net::SocketAddr, time::Duration};
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
 use tallyproof_registry::StoreConfig;
+use tallyproof_sketch::Serial;
 
 use super::{Agent, uplink::HELLO_SPREAD};
 use crate::{
-    Time,
+    Outbox, Time,
     rate_limiter::SweepChecks,
-    wire::{Definitions, Errand, Frame, Knock, LinkKey, Mac, QueriersHash, knock_every},
+    replay_window::is_same_run,
+    wire::{
+        Definitions, Errand, Frame, FromAgent, Kind, Knock, LinkKey, Mac, QueriersHash, knock_every,
+    },
 };
 
 /// One knock in this many wants a reply, which measures the path and shows that it still works.
@@ -24,17 +28,23 @@ const KNOCKS_PER_REPLY: u8 = 8;
 const FIRST_RETRY: Duration = Duration::from_millis(300);
 const RETRIES: u8 = 5;
 
+/// Covers the time that a querier gives hosts to knock, once it has lost their addresses.
+const UNSETTLED_REFRESHES: u8 = 4;
+
 /// Five knocks take a DSL line a quarter of this.
 const SPREAD_PER_SEAT: Duration = Duration::from_millis(10);
 
 pub struct DirectPaths {
     paths: Vec<Path>,
     /// Of their addresses, and the version of the registry that those are from.
-    pub hash: QueriersHash,
+    hash: QueriersHash,
     version: u32,
     /// When all of them are next refreshed, and how many times they have been.
     refresh_at: Time,
     refreshes: u8,
+    /// The latest sweep at that time, and for how many more refreshes any querier may be the next to sweep.
+    swept_by: Option<Serial>,
+    unsettled: u8,
     /// Of its store.
     seats: u32,
     pub checks: SweepChecks,
@@ -74,6 +84,8 @@ impl DirectPaths {
             version,
             refresh_at,
             refreshes,
+            swept_by: None,
+            unsettled: 0,
             seats,
             checks,
             rng: SmallRng::seed_from_u64(!seed),
@@ -132,19 +144,35 @@ impl DirectPaths {
         retries.chain(self.paths.first().map(|_| self.refresh_at)).min()
     }
 
-    /// The knocks that are due, each with where it goes.
-    pub fn knock(
+    /// The one querier that needs this refresh. All need every second one, and every one for a while after
+    /// sweeps have stopped or changed hands, since the queriers may then have lost the hosts' addresses.
+    fn only_needed_by(&mut self, latest: Option<Serial>) -> Option<usize> {
+        let before = std::mem::replace(&mut self.swept_by, latest);
+        let is_steady =
+            latest.is_some_and(|it| before.is_none_or(|before| is_same_run(it, before)));
+        self.unsettled =
+            if is_steady { self.unsettled.saturating_sub(1) } else { UNSETTLED_REFRESHES };
+        let is_enough = self.unsettled == 0 && !self.refreshes.is_multiple_of(2);
+        latest.filter(|_| is_enough).map(|it| it.querier.0.into())
+    }
+
+    /// The knocks that are due, each with where it goes. `latest` is the latest sweep, if they still come.
+    fn knock(
         &mut self,
         now: Time,
         segment: Option<u32>,
+        latest: Option<Serial>,
     ) -> impl Iterator<Item = (SocketAddr, Knock)> {
         let is_refresh = self.refresh_at <= now;
         if is_refresh {
             (self.refresh_at, self.refreshes) =
                 (now + knock_every(self.seats), self.refreshes.wrapping_add(1));
         }
+        let only = is_refresh.then(|| self.only_needed_by(latest)).flatten();
         let is_check = is_refresh && self.refreshes.is_multiple_of(KNOCKS_PER_REPLY);
-        self.paths.iter_mut().filter_map(move |path| {
+        self.paths.iter_mut().enumerate().filter_map(move |(querier, path)| {
+            let is_refresh =
+                is_refresh && (path.opening.is_some() || only.is_none_or(|it| it == querier));
             path.opening = path.opening.or(Opening::at(now).filter(|_| is_check));
             (is_refresh || path.opening?.retry_at <= now).then_some(())?;
             if let Some(Opening { tries, .. }) = path.opening {
@@ -188,6 +216,24 @@ impl DirectPaths {
     }
 }
 
+impl Agent {
+    pub(super) fn knock(&mut self, now: Time, segment: Option<u32>, out: &mut Outbox) {
+        if self.direct.wake_at().is_none_or(|due| now < due) {
+            return;
+        }
+        let latest = self.open.last().filter(|_| !self.is_idle);
+        let latest = latest.map(|it| it.opened.signed.sweep.serial);
+        let (agent, hash) = (self.credentials.agent, self.direct.hash);
+        for (address, knock) in self.direct.knock(now, segment, latest) {
+            let knock = (FromAgent::Knock(knock), hash);
+            // During a rotation, the agent does not know which key each querier has in force.
+            for key in self.keyring.iter().map(|held| held.direct) {
+                out.write(address, 1, |to| key.write(to, Kind::FromAgent, agent.0, &knock, &[]));
+            }
+        }
+    }
+}
+
 /// For what a querier asks outside any sweep, as it does for a hunt.
 impl Agent {
     /// The key under which a querier has sent this datagram by a direct path, if one has.
@@ -211,7 +257,7 @@ impl Agent {
 
     /// When the latest sweep came.
     pub fn swept_at(&self) -> Option<Time> {
-        self.open.last().map(|it| it.opened_at)
+        self.open.last_opened_at()
     }
 
     /// Those that the facts about indicators come from. `None` on a host whose facts are made up.
@@ -223,4 +269,60 @@ impl Agent {
 /// A socket for both kinds of address gives those of IPv4 in the form of IPv6.
 fn is_same(a: SocketAddr, b: SocketAddr) -> bool {
     (a.ip().to_canonical(), a.port()) == (b.ip().to_canonical(), b.port())
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyproof_registry::{Bytes, QuerierId};
+
+    use super::*;
+
+    /// Paths to five queriers, which answer at once.
+    fn paths() -> DirectPaths {
+        let mut paths = DirectPaths::new(1);
+        let addresses = [0, 1, 2, 3, 4].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+        paths.follow(Time::default(), 1, &addresses);
+        longest_silences_s(&mut paths, 200, Some((2, 0)));
+        paths
+    }
+
+    /// By querier, while this one sweeps in this run.
+    fn longest_silences_s(paths: &mut DirectPaths, s: u64, run: Option<(u8, u8)>) -> [u64; 5] {
+        let latest = run.map(|(querier, boot)| Serial {
+            querier: QuerierId(querier),
+            boot: Bytes([boot; 4]),
+            number: 0,
+        });
+        let (mut last, mut longest) = ([None; 5], [0; 5]);
+        let end = paths.wake_at().unwrap() + Duration::from_secs(s);
+        while let Some(now) = paths.wake_at().filter(|&it| it <= end) {
+            for (to, knock) in Vec::from_iter(paths.knock(now, None, latest)) {
+                let at = usize::from(to.port());
+                longest[at] =
+                    longest[at].max((now - last[at].replace(now).unwrap_or(now)).as_secs());
+                paths.take_reply(now, to, knock.nonce, None);
+            }
+        }
+        longest
+    }
+
+    #[test]
+    fn only_the_sweeper_gets_every_knock_and_no_path_is_left_for_a_minute() {
+        assert_eq!(longest_silences_s(&mut paths(), 500, Some((2, 0))), [50, 50, 25, 50, 50]);
+    }
+
+    #[test]
+    fn every_querier_gets_every_knock_for_a_while_after_a_takeover_or_a_restart() {
+        for (querier, boot) in [(3, 0), (2, 1)] {
+            let mut paths = paths();
+            assert_eq!(longest_silences_s(&mut paths, 75, Some((querier, boot))), [25; 5]);
+            let later = longest_silences_s(&mut paths, 500, Some((querier, boot)));
+            assert_eq!(later, [0, 1, 2, 3, 4].map(|it| if it == querier { 25 } else { 50 }));
+        }
+    }
+
+    #[test]
+    fn a_host_that_gets_no_sweeps_knocks_at_every_querier_every_time() {
+        assert_eq!(longest_silences_s(&mut paths(), 500, None), [25; 5]);
+    }
 }
