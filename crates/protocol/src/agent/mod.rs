@@ -853,14 +853,7 @@ impl Node for Agent {
             let about = (store_config.keepalive_s, segment, store_config.seats);
             uplink.say_hello(now, *agent, about, &mut self.rng, out);
         }
-        let hash = self.direct.hash;
-        // During a rotation, the agent does not know which key each querier has in force.
-        for (address, knock) in self.direct.knock(now, segment) {
-            for Held { direct, .. } in self.keyring.iter() {
-                let knock = (FromAgent::Knock(knock), hash);
-                out.write(address, 1, |to| direct.write(to, Kind::FromAgent, agent.0, &knock, &[]));
-            }
-        }
+        self.knock(now, segment, out);
         self.greet(now, out);
         self.wake_content(now, out);
         self.set_timer();

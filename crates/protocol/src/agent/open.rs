@@ -54,6 +54,10 @@ impl OpenSweeps {
         self.sweeps.back()
     }
 
+    pub fn last_opened_at(&self) -> Option<Time> {
+        self.heads.last().map(|it| it.1)
+    }
+
     /// Returns its position.
     pub fn push(&mut self, sweep: OpenSweep) -> usize {
         self.heads.push((sweep.id, sweep.opened_at));
