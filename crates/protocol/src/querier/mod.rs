@@ -24,6 +24,7 @@ mod sweep;
 mod takeover;
 mod topology;
 mod trouble;
+mod window;
 
 use std::{collections::VecDeque, net::SocketAddr, sync::Arc, time::Duration};
 
@@ -192,7 +193,7 @@ impl Querier {
         budget: Duration,
     ) -> Result<Ticket, Overloaded> {
         (self.room_for(now, &question.0) > 0).then_some(()).ok_or(Overloaded)?;
-        self.enqueue((now, unix_ms), question, budget, Queue::push)
+        self.enqueue((now, unix_ms), question, budget, false)
     }
 
     /// Like [`Self::ask_in`], but ahead of all that wait, and however many they are. The caller must
@@ -204,7 +205,7 @@ impl Querier {
         question: (Prompt, Scope),
         budget: Duration,
     ) -> Result<Ticket, Overloaded> {
-        self.enqueue((now, unix_ms), question, budget, Queue::push_first)
+        self.enqueue((now, unix_ms), question, budget, true)
     }
 
     fn enqueue(
@@ -212,7 +213,7 @@ impl Querier {
         (now, unix_ms): (Time, u64),
         (prompt, scope): (Prompt, Scope),
         budget: Duration,
-        push: fn(&mut Queue, Request),
+        goes_first: bool,
     ) -> Result<Ticket, Overloaded> {
         if !Sweep::can_carry(&[&prompt]) {
             return Err(Overloaded);
@@ -226,13 +227,14 @@ impl Querier {
             is_narrow: (1..scope.seats.len() / 2)
                 .contains(&scope.seats.iter().filter(|it| !it.is_empty()).count()),
             came_alone,
+            goes_first,
             scope: scope.into(),
             asked_at: now,
             unix_ms,
             deadline,
         };
         if let Some(request) = self.look_up(now, request) {
-            push(&mut self.queue, request);
+            self.queue.push(request);
         }
         Ok(ticket)
     }
@@ -421,6 +423,8 @@ impl Querier {
         sweep.check_replies(now, &mut self.fleet, &self.cores);
         self.fleet.forgers.update(now, std::mem::take(&mut sweep.reports.forgeries));
         self.fleet.has_met_strangers |= sweep.reports.has_strangers;
+        let refused = sweep.give_turns(now, &self.sweeps, &mut self.fleet.limits);
+        self.events.extend(refused.into_iter().map(Event::Refused));
         sweep.tick(now, &self.fleet, &mut self.rng, out);
         sweep.ask_directly(now, &mut self.paths, &mut self.rng, out);
         sweep.seek_texts(now, (&self.fleet, &mut self.paths), &mut self.rng, out);
@@ -435,6 +439,7 @@ impl Querier {
         let mut given = 0;
         for index in 0..sweep.queries.len() {
             if !sweep.queries[index].is_answered
+                && !sweep.queries[index].awaits_turn()
                 && let Some(waited_for) = sweep.answer_due(now, index, given)
             {
                 self.answer(now, sweep, index, waited_for);

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::window::Window;
 use crate::{Time, timing::Limit, tuning::TUNING, wire::Form};
 
 /// A longer spread would leave the last flows too little of a question's time.
@@ -32,6 +33,7 @@ pub struct Pace {
 pub struct Limits {
     hosts_per_s: Limit,
     width: Limit,
+    pub window: Window,
     pub busy_for: Duration,
 }
 
@@ -49,6 +51,7 @@ impl Default for Limits {
         Self {
             hosts_per_s: Limit::new(rate, rate / 60.0..=rate * 5.0),
             width: Limit::new(most, 1.0..=most),
+            window: Window::default(),
             busy_for: TUNING.initial_rtt,
         }
     }
@@ -107,6 +110,11 @@ impl Limits {
         let lag = if size.queries > MODEST_WIDTH { lag } else { Duration::ZERO };
         let used = if is_calm && lag.is_zero() { WIDEST } else { size.queries };
         self.follow_width(now, size, used, lag);
+    }
+
+    /// Learns that a sweep had time for only so many of its queries.
+    pub fn cap(&mut self, size: Size, served: usize) {
+        self.width.set(served.max(size.hosts / QUERY_COST) as f64);
     }
 
     /// Learns that answers are spoiled by something other than the load.

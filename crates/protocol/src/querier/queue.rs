@@ -11,8 +11,11 @@ use super::scope::Scope;
 use crate::{
     Time,
     tuning::TUNING,
-    wire::{Fill, Form, Prompt},
+    wire::{Fill, Form, MAX_TAKEOVERS, Prompt},
 };
+
+/// One byte of an answer's ID tells apart a query's callers, under each of its sweepers.
+pub const MAX_CALLERS: u8 = u8::MAX / (MAX_TAKEOVERS + 1) + 1;
 
 const PAUSES_TO_GATHER: u32 = 12;
 
@@ -30,6 +33,8 @@ pub struct Request {
     pub is_narrow: bool,
     /// Whether no other question was open when it was asked.
     pub came_alone: bool,
+    /// Whether it goes ahead of the others, for its sweep and for its witnesses.
+    pub goes_first: bool,
     pub asked_at: Time,
     pub unix_ms: u64,
     pub deadline: Time,
@@ -82,12 +87,11 @@ pub struct Queue(VecDeque<Request>);
 
 impl Queue {
     pub fn push(&mut self, request: Request) {
-        self.0.push_back(request);
+        if request.goes_first { self.0.push_front(request) } else { self.0.push_back(request) }
     }
 
-    /// Puts it ahead of all that wait.
-    pub fn push_first(&mut self, request: Request) {
-        self.0.push_front(request);
+    pub fn has_urgent(&self) -> bool {
+        self.0.front().is_some_and(|it| it.goes_first)
     }
 
     pub fn tickets(&self) -> impl Iterator<Item = Ticket> {
@@ -127,11 +131,12 @@ impl Queue {
     /// each, to be worked out and saved. So a sweep serves no more callers than it could carry queries.
     fn places(&self, Capacity { form, queries }: Capacity) -> Vec<Option<usize>> {
         let (mut fill, mut known, mut callers) = (Fill::new(form), HashMap::new(), 0);
-        let mut places = Vec::new();
+        let (mut places, mut alike) = (Vec::new(), HashMap::new());
         // Finding that a question does not fit can take a compression, so none as long is tried again.
         let mut too_heavy = [usize::MAX; 2];
         for request @ Request { prompt, .. } in &self.0 {
-            let place = *known.entry(request.key()).or_insert_with(|| {
+            let nth = alike.entry(request.key()).and_modify(|it| *it += 1).or_insert(0);
+            let place = *known.entry((request.key(), *nth / MAX_CALLERS)).or_insert_with(|| {
                 let limit = &mut too_heavy[usize::from(prompt.options.needs_fingerprints())];
                 let weight = Fill::weight(prompt);
                 let fits = fill.len() < queries && weight < *limit && fill.add(prompt);

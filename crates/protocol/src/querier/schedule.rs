@@ -100,6 +100,9 @@ impl Querier {
     pub(super) fn next_start(&self) -> Option<Time> {
         let idle_at = self.idle_sweep.or(self.recheck).map(|(due, _)| due);
         let wanted = self.queue.gathered_at(self.gathering).or(idle_at)?;
+        if self.sweeps.iter().any(OpenSweep::has_waiting) && !self.queue.has_urgent() {
+            return None;
+        }
         // A few late stores do not hold up a question that is most likely about others.
         let matters = if self.queue.has_narrow() { Busy::Fleet } else { Busy::FewStores };
         let (limits, mut busy) =
@@ -172,6 +175,7 @@ impl Querier {
                     .into(),
                 is_narrow: false,
                 came_alone: true,
+                goes_first: false,
                 asked_at: now,
                 unix_ms: unix_ms + (now - asked_at).as_millis() as u64,
                 deadline: now + TUNING.sweep_lifetime * 3 / 4,

@@ -324,3 +324,12 @@ fn short_questions_fill_the_room_that_long_ones_before_them_leave() {
     ask_together(&mut world, &[&long[..], &["n == 1".into(), "n == 2".into()]].concat());
     assert_eq!(Vec::from_iter(world.sweeps.iter().map(|it| it.sweep.queries())), [3, 1]);
 }
+
+#[test]
+fn more_callers_than_one_query_can_number_all_get_answers_of_their_own() {
+    let mut world = World::new(120, 3, 3, 1);
+    world.warm_up();
+    let answers = ask_together(&mut world, &vec!["n < 5".into(); 200]);
+    assert_eq!(BTreeSet::from_iter(answers.iter().map(|it| it.id.0)).len(), 200);
+    assert_eq!(world.sweeps.last().unwrap().sweep.queries(), 4);
+}

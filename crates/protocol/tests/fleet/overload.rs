@@ -602,3 +602,12 @@ fn a_long_load_has_no_spell_of_suspect_and_leaves_no_sweep_behind() {
     assert!(world.querier.health().named_relays.is_empty());
     assert_eq!(world.querier.load().open_sweeps, 0);
 }
+
+/// The processor can sign for about a dozen queries a second, and nothing has shown that yet.
+#[test]
+fn a_gust_that_is_too_much_for_a_fleet_costs_only_the_questions_that_come_last() {
+    let mut world = on_thirty_lans(1500, 1, None);
+    share_a_processor(&mut world, 1, 100);
+    let letters = ask_steadily(&mut world, 200, 0);
+    assert!(letters.starts_with(&"v".repeat(30)) && !letters.contains('x'), "{letters}");
+}

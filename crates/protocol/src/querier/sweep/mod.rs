@@ -28,6 +28,7 @@ mod survey;
 mod testimony;
 mod texts;
 mod timeline;
+mod turns;
 mod witness_orders;
 
 use std::{
@@ -369,10 +370,12 @@ impl OpenSweep {
         let open = self.queries.iter().filter(|it| !it.is_answered);
         let pressing = open.filter(|it| self.wait_for_receipts(now, it).is_none());
         self.pressing = pressing.map(|it| it.index as u8).collect();
-        let due = self.queries.iter_mut().filter(|it| !it.is_answered).map(|query| {
-            let share = if self.pressing.contains(query.index as u8) { 1.0 } else { share };
-            (query.index, query.request_due(now, share))
-        });
+        let due = self.queries.iter_mut().filter(|it| !it.is_answered && it.turn_at.is_some()).map(
+            |query| {
+                let share = if self.pressing.contains(query.index as u8) { 1.0 } else { share };
+                (query.index, query.request_due(now, share))
+            },
+        );
         for (query, agents) in due {
             for agent in agents {
                 let place = self.receipts.topology.place(agent).expect("only members are heard");

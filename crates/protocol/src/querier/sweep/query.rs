@@ -15,9 +15,9 @@ use crate::{
     querier::{
         Topology,
         coverage::{Asked, Sampled},
-        queue::Request,
+        queue::{MAX_CALLERS, Request},
     },
-    wire::{MAX_TAKEOVERS, SignedSweep},
+    wire::SignedSweep,
 };
 
 /// An answer need not wait for the witness of one non-match in this many.
@@ -49,6 +49,8 @@ pub struct OpenQuery {
     /// For `sketch` and for `complement`.
     of_matches: Summons,
     of_others: Summons,
+    /// Since when it may ask for witnesses.
+    pub(super) turn_at: Option<Time>,
     pub last_witness: Option<(Time, AgentId)>,
     /// Whether witnesses have been requested since this query was last recorded in
     /// `EarlierMatches`. Relays see those requests, and could hide the same hosts from another
@@ -109,6 +111,7 @@ impl OpenQuery {
             witnesses: FxHashMap::default(),
             of_matches: Summons::default(),
             of_others: Summons::default(),
+            turn_at: None,
             last_witness: None,
             has_shown_more: false,
             waited_for: None,
@@ -120,7 +123,7 @@ impl OpenQuery {
 
     /// The number in each caller's answer ID. An earlier sweeper's answer may differ, so its ID must too.
     pub fn callers(&self) -> impl Iterator<Item = u8> + use<> {
-        let first = self.takeovers * (u8::MAX / (MAX_TAKEOVERS + 1) + 1);
+        let first = self.takeovers * MAX_CALLERS;
         (first..=u8::MAX).take(self.request.callers.len())
     }
 
@@ -186,6 +189,11 @@ impl OpenQuery {
     /// Whether an answer would be `suspect` for lack of several witnesses.
     pub fn lacks_many_witnesses(&self) -> bool {
         self.of_matches.unsigned().len() > (self.sketch.iter().len() / 10).max(2)
+    }
+
+    /// How many hosts of its samples have yet to sign.
+    pub(super) fn owed(&self) -> usize {
+        self.of_matches.unsigned().len() + self.of_others.unsigned().len()
     }
 
     /// The sampled matches whose witnesses have yet to come.

@@ -101,6 +101,7 @@ impl OpenSweep {
         for (query, (agent, requested_at)) in witnesses {
             if let Some(place) = self.receipts.topology.place(agent) {
                 let flow = &mut self.flows[place.part as usize];
+                fleet.limits.window.take_witness();
                 flow.testimony.take(now, place.seat, query);
                 let lateness = now - (requested_at + flow.outlook.trip);
                 if self.queries[query].has_drawn(self.receipts.verdict(agent, query))

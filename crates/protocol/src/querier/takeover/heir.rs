@@ -170,6 +170,7 @@ impl Querier {
             scope: scope.into(),
             is_narrow: false,
             came_alone: query.came_alone,
+            goes_first: false,
             asked_at: before(started_at, query.queued_for),
             unix_ms: query.unix_ms,
             deadline,
