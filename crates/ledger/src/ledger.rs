@@ -102,20 +102,26 @@ impl Ledger {
         self.node.status()
     }
 
-    /// Local. Like [`Ledger::status`], but `ready` only if an answer could be saved. Two queriers
-    /// of three can change the tables, and cannot save.
+    /// Local. Like [`Ledger::status`], but not `ready` if clients should rather ask another querier.
+    pub fn serving_status(&self) -> Status {
+        let status = self.status();
+        if status.ready && self.is_poorly_linked() {
+            let reason = "this querier's links to most of the others lose packets: ask another";
+            return Status { ready: false, reason: Some(reason.into()), ..status };
+        }
+        status
+    }
+
+    /// Local. Like [`Ledger::serving_status`], but `ready` only if an answer could be saved. Two
+    /// queriers of three can change the tables, and cannot save.
     pub fn saving_status(&self) -> Status {
-        let (node, status) = (&self.node, self.status());
+        let (node, status) = (&self.node, self.serving_status());
         let lacks_copies = match node.leads() {
             true => node.leads_without_copies(),
             false => node.leader_lacks_copies.load(Ordering::Relaxed),
         };
         if status.ready && lacks_copies {
             return Status { ready: false, reason: Some(too_few_disks().reason), ..status };
-        }
-        if status.ready && self.is_poorly_linked() {
-            let reason = "this querier's links to most of the others lose packets: ask another";
-            return Status { ready: false, reason: Some(reason.into()), ..status };
         }
         status
     }

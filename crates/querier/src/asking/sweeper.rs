@@ -276,6 +276,10 @@ impl Sweeper {
                 let reply = self.ledger.call_peer(id, call, reply_by).await;
                 reply.ok().and_then(|it| decode(&it))
             }
+            // The others have a sweeper, whose questions a second sweep would only slow down.
+            forwarding::Sweeper::Alone if self.ledger.is_poorly_linked() => {
+                return Ended::Busy(sweeper_out_of_reach());
+            }
             forwarding::Sweeper::Alone => match self.count_here(request).await {
                 Ok(swept) => Some(Outcome::Counted(swept.into())),
                 Err(refusal) if refusal.is_temporary() => return Ended::Busy(refusal),

@@ -25,7 +25,7 @@ pub(super) struct Table(BTreeMap<Kind, Vec<Round>>);
 
 impl Round {
     fn judged(&self) -> impl Iterator<Item = &Outcome> {
-        self.outcomes.iter().filter(|it| it.at_s <= self.during_s.end + WINDOW.as_secs_f64())
+        self.outcomes.iter().filter(|it| self.is_judged(it))
     }
 
     fn worst_s(&self) -> f64 {
@@ -41,6 +41,10 @@ impl Round {
         let harmed =
             self.outcomes.iter().filter(|it| !it.is_hit() || it.hearing.lacking_a_store > 0);
         harmed.map(|it| it.at_s - self.during_s.start).fold(0.0, f64::max)
+    }
+
+    fn is_judged(&self, outcome: &Outcome) -> bool {
+        outcome.at_s <= self.during_s.end + WINDOW.as_secs_f64()
     }
 
     fn wrongly_named(&self) -> usize {
@@ -59,7 +63,13 @@ impl fmt::Display for Round {
         if let Some(it) = self.judged().max_by(|a, b| a.wait_s.total_cmp(&b.wait_s)) {
             write!(f, ", the slowest took {:.2} s from {:+.1} s", it.wait_s, since_s(it))?;
         }
-        for miss in misses.iter().step_by(misses.len().div_ceil(8).max(1)) {
+        let later =
+            Vec::from_iter(self.outcomes.iter().filter(|it| !self.is_judged(it) && !it.is_hit()));
+        if let Some(last) = later.last().or(misses.last()) {
+            write!(f, ", {} missed later, and the last at {:+.1} s", later.len(), since_s(last))?;
+        }
+        let samples = [&misses, &later].map(|it| it.iter().step_by(it.len().div_ceil(6).max(1)));
+        for miss in samples.into_iter().flatten() {
             let reason = miss.reason.as_deref().unwrap_or_default();
             let (at_s, wait_s) = (since_s(miss), miss.wait_s);
             write!(f, "\n  at {at_s:+.1} s, {} after {wait_s:.1} s: {reason:.160}", miss.status)?;

@@ -94,7 +94,7 @@ pub async fn readyz(
     State(fleet): State<Arc<Fleet>>,
     Query(Readiness { saving }): Query<Readiness>,
 ) -> Result<&'static str, Refusal> {
-    match if saving == Some(false) { ledger.status() } else { ledger.saving_status() } {
+    match if saving == Some(false) { ledger.serving_status() } else { ledger.saving_status() } {
         status if status.ready && fleet.in_force().is_some() => {
             fleet.check_roll_call()?;
             if Mark::read(&ledger)?.is_some_and(|(mark, _)| mark.stage != Stage::Unconfirmed) {
