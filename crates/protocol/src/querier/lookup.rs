@@ -42,7 +42,7 @@ const PER: Duration = Duration::from_secs(1);
 /// its relays.
 const LEAST_MEMBERS_PER_HOST: usize = 10;
 
-/// For how long after its start a sweep shows that relays are not hiding the fleet.
+/// For how long it counts that a sweep has shown relays not to be hiding the fleet.
 const VOUCHES_FOR: Duration = Duration::from_secs(2);
 
 /// No sweep vouches for this long after one was late by a fifth. Relays could otherwise hide that from all
@@ -148,8 +148,9 @@ impl Querier {
         if judged.contains(&sweep.started_at) {
             return;
         }
-        let is_short = sweep.receipts.may_lack_a_fifth();
-        if is_short && sweep.awake_for(now) < TUNING.long_patience {
+        let (is_short, in_time) =
+            (sweep.receipts.may_lack_a_fifth(), sweep.spread + TUNING.long_patience);
+        if is_short && sweep.awake_for(now) < in_time {
             return;
         }
         judged.retain(|&it| now - it < TUNING.listen_for);
@@ -164,7 +165,8 @@ impl Querier {
         let Tolerance { silent_ppm, absent_ppm, .. } = self.topology.registry.settings.into();
         let is_within = |hosts: u64, ppm: u32| hosts * 1_000_000 <= counts.total() * u64::from(ppm);
         if is_within(known.silent(), silent_ppm) && is_within(known.absent(), absent_ppm) {
-            vouched.end = vouched.end.max(sweep.started_at + VOUCHES_FOR);
+            // A querier that was frozen reads old receipts.
+            vouched.end = vouched.end.max(now.min(sweep.started_at + in_time) + VOUCHES_FOR);
         }
     }
 
