@@ -9,7 +9,7 @@ use crate::{Time, tuning::TUNING};
 
 /// Relays can hold witnesses back, but cannot shrink it below a few queries' worth, or below one witness
 /// for every so many hosts.
-const LEAST: usize = 600;
+const LEAST: usize = 2400;
 const HOSTS_PER_WITNESS: usize = 25;
 
 #[derive(Default)]

@@ -27,6 +27,7 @@ impl OpenSweep {
     /// Call it after each tick and its answers.
     pub fn weigh_load(&mut self, now: Time, fleet: &mut FleetState) {
         self.is_on_time = self.has_the_bulk()
+            && !fleet.overload.was_lately(Stage::Crowded, now)
             && self.lag.of_most() <= TUNING.short_patience
             && !self.survey.lacks_many_witnesses(fleet.limits.is_narrowed());
         let busy = self.who_is_busy(now, fleet);
