@@ -19,7 +19,7 @@ impl Querier {
             let mut open = sweep.queries.iter().filter(|it| !it.is_answered);
             if let Some(query) = open.find(|it| it.request.callers.iter().any(|it| it.0 == ticket))
             {
-                let counts = sweep.counts.get_or_init(|| sweep.receipts.counts());
+                let counts = sweep.counts();
                 let (heard, pending) = (counts.heard, counts.unheard);
                 return Some(Progress { heard, matched: query.matched, pending });
             }

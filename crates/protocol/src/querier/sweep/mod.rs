@@ -1,9 +1,10 @@
 //! A sweep in progress: a flow for each part of the fleet, and the queries that share them.
 //!
 //! Every few milliseconds the replies that have come are checked. `tick` then requests the witnesses
-//! that are due, and repeats the orders of the flows that lack something. A query is ready once no flow
+//! that are due, and sends the orders of the flows on its [`agenda`]. A query is ready once no flow
 //! in its scope is worth waiting for, and it has its witnesses.
 
+mod agenda;
 mod canaries;
 mod carriers;
 mod closing;
@@ -41,6 +42,7 @@ use tallyproof_registry::{AgentId, RelayId, StoreId};
 use tallyproof_sketch::{HostCounts, QueryMask, Serial};
 
 use self::{
+    agenda::Agenda,
     direct::Direct,
     flow::{Flow, Outlook},
     hiding::Surge,
@@ -102,12 +104,13 @@ pub struct OpenSweep {
     pub listeners: Vec<Listener>,
     /// By part.
     flows: Vec<Flow>,
-    /// The parts that lack some host, and that some query could still wait for.
+    /// The parts that lack some host, and that some query could still wait for. News puts a part back.
     short: Vec<usize>,
     /// Those that a query with the usual patience still waits for.
     awaited: Vec<usize>,
-    /// The parts that may have more orders to send. News puts a part back on this list and on `short`.
-    lacking: Vec<usize>,
+    /// The hosts that have been heard, and those that probably will be, as of the last review.
+    likely_heard: usize,
+    agenda: Agenda,
     survey: Survey,
     milestones: Milestones,
     lag: Lag,
@@ -130,8 +133,7 @@ pub struct OpenSweep {
     pub uncopied_since: Option<Time>,
     tick: Duration,
     tick_at: Time,
-    /// As of this tick, for those who follow its progress.
-    pub counts: OnceLock<HostCounts>,
+    counts: OnceLock<HostCounts>,
     /// The open queries that wait for no more receipts.
     pressing: QueryMask,
     /// Whether the fleet's state has been told who was heard.
@@ -245,7 +247,8 @@ impl OpenSweep {
             seen: HashSet::new(),
             arrivals: Arrivals::default(),
             awaited: (0..flows.len()).collect(),
-            lacking: (0..flows.len()).collect(),
+            likely_heard: 0,
+            agenda: Agenda::new(flows.len()),
             short: (0..flows.len()).collect(),
             asked_ahead: 0,
             spread,
@@ -283,6 +286,33 @@ impl OpenSweep {
         rng: &mut impl CryptoRng,
         out: &mut Outbox,
     ) {
+        self.short.sort();
+        self.short.dedup();
+        self.agenda.begin(now, self.short.len());
+        if self.agenda.is_review {
+            self.review(now, fleet);
+        }
+        self.request_witnesses(now);
+        if self.agenda.is_review {
+            self.ask_ahead(now);
+        }
+        // A fleet that is overloaded is spared all that no answer needs.
+        if !self.is_answered() || fleet.overload.until(Stage::Overloaded) <= now {
+            for part in self.agenda.due(now) {
+                let next = self.order(now, part, fleet, rng);
+                self.agenda.set(part, next);
+            }
+        } else {
+            self.agenda.due(now).into_iter().for_each(|part| self.agenda.set(part, None));
+        }
+        let is_new = now - self.started_at < 2 * self.tick;
+        self.orders.send(&self.signed, is_new, &self.receipts.topology, out);
+        self.tick_at = now + self.tick;
+        self.counts.take();
+    }
+
+    /// Works out how the flows stand all together, and which of them are still waited for.
+    fn review(&mut self, now: Time, fleet: &FleetState) {
         let topology = Arc::clone(&self.receipts.topology);
         self.note_milestones(now);
         let survey = Survey::new(now, &self.flows, self.signed.sweep.serial.number);
@@ -293,8 +323,6 @@ impl OpenSweep {
         self.note_surge(now);
         self.learn_of_slow_hosts(now, fleet);
         let mut short = std::mem::take(&mut self.short);
-        short.sort_unstable();
-        short.dedup();
         self.awaited.clear();
         short.retain(|&part| {
             let flow = &self.flows[part];
@@ -315,19 +343,19 @@ impl OpenSweep {
             let doubts_fleet = self.receipts.may_lack_a_fifth();
             self.queries.iter_mut().for_each(|it| it.doubts_fleet = doubts_fleet);
         }
-        self.request_witnesses(now);
-        self.ask_ahead(now);
-        let mut lacking = std::mem::take(&mut self.lacking);
-        // A fleet that is overloaded is spared all that no answer needs.
-        if !self.is_answered() || fleet.overload.until(Stage::Overloaded) <= now {
-            lacking.sort_unstable();
-            lacking.dedup();
-            lacking.retain(|&part| self.order(now, part, fleet, rng));
-            self.lacking = lacking;
-        }
-        self.orders.send(&self.signed, now - self.started_at < 2 * self.tick, &topology, out);
-        self.tick_at = now + self.tick;
-        self.counts.take();
+
+        // Hosts that are far behind their neighbours are still waited for, but most have crashed.
+        let flows = self.awaited.iter().map(|&part| &self.flows[part]);
+        let flows = flows.filter(|it| match it.heard {
+            // The last witnesses are then here by the time that a silent part is given up.
+            0 => now + self.median_trip < it.news_at + TUNING.long_patience,
+            _ => now - it.news_at < TUNING.wary_patience,
+        });
+        let coming: usize = flows.map(|it| it.expected.len()).sum();
+        self.likely_heard = self.heard + coming;
+
+        let pressing = self.queries.iter().filter(|it| !it.is_answered && !self.awaits(now, it));
+        self.pressing = pressing.map(|it| it.index as u8).collect();
     }
 
     /// An earlier sweep may show that missing hosts are slow, and not dead, only after this one has begun.
@@ -352,23 +380,12 @@ impl OpenSweep {
         let flow = &mut self.flows[part];
         if flow.lacks_most() {
             flow.news_at = flow.news_at.max(now);
-            self.lacking.push(part);
+            self.agenda.note_news(part);
         }
     }
 
     fn request_witnesses(&mut self, now: Time) {
-        // Hosts that are far behind their neighbours are still waited for, but most have crashed.
-        let flows = self.awaited.iter().map(|&part| &self.flows[part]);
-        let flows = flows.filter(|it| match it.heard {
-            // The last witnesses are then here by the time that a silent part is given up.
-            0 => now + self.median_trip < it.news_at + TUNING.long_patience,
-            _ => now - it.news_at < TUNING.wary_patience,
-        });
-        let coming: usize = flows.map(|it| it.expected.len()).sum();
-        let share = self.heard as f64 / (self.heard + coming).max(1) as f64;
-        let open = self.queries.iter().filter(|it| !it.is_answered);
-        let pressing = open.filter(|it| self.wait_for_receipts(now, it).is_none());
-        self.pressing = pressing.map(|it| it.index as u8).collect();
+        let share = self.heard as f64 / self.likely_heard.max(self.heard).max(1) as f64;
         let due = self.queries.iter_mut().filter(|it| !it.is_answered).map(|query| {
             let share = if self.pressing.contains(query.index as u8) { 1.0 } else { share };
             (query.index, query.request_due(now, share))
@@ -377,7 +394,7 @@ impl OpenSweep {
             for agent in agents {
                 let place = self.receipts.topology.place(agent).expect("only members are heard");
                 self.flows[place.part as usize].testimony.request(now, place.seat, query);
-                self.lacking.push(place.part as usize);
+                self.agenda.note_news(place.part as usize);
             }
         }
     }
@@ -409,7 +426,7 @@ impl OpenSweep {
                         flow.testimony.request(now, seat, query.index);
                     }
                 }
-                self.lacking.push(part);
+                self.agenda.note_news(part);
                 self.asked_ahead += 1;
             }
         }
@@ -431,9 +448,14 @@ impl OpenSweep {
         self.queries.iter().all(|it| it.is_answered)
     }
 
+    /// As of the end of the last tick, or later.
+    pub fn counts(&self) -> HostCounts {
+        *self.counts.get_or_init(|| self.receipts.counts())
+    }
+
     /// Whether it lacks more hosts than an answer may.
     pub fn lacks_many(&self) -> bool {
-        self.receipts.counts().unheard as usize > self.tolerated
+        self.counts().unheard as usize > self.tolerated
     }
 
     /// Whether an answer is well past its usual time, and still lacks many hosts.
@@ -469,7 +491,7 @@ impl OpenSweep {
     pub fn is_over(&self, now: Time) -> bool {
         let is_listening =
             self.heard == 0 || now - self.started_at < self.spread + TUNING.long_patience;
-        let is_idle = self.lacking.is_empty() && self.awaited.is_empty() && !is_listening;
+        let is_idle = self.agenda.is_empty() && self.awaited.is_empty() && !is_listening;
         self.is_answered()
             && self.arrivals.is_idle()
             && (is_idle || now - self.started_at >= TUNING.sweep_lifetime)
@@ -526,9 +548,9 @@ impl OpenSweep {
     /// The store that a query waited for longest, for its receipts or its witnesses.
     pub fn slowest_store(&self, query: &OpenQuery) -> Option<StoreId> {
         let topology = &self.receipts.topology;
-        let done_at = |part: usize| self.flows[part].news_at.max(self.wait_in(part, query).0);
-        let receipts =
-            (0..self.flows.len()).filter(|&it| query.waits_for(it)).map(|it| (done_at(it), it));
+        let news = self.flows.iter().map(|it| it.news_at).zip(0..);
+        let waits = self.short.iter().map(|&it| (self.wait_in(it, query).0, it));
+        let receipts = news.chain(waits).filter(|it| query.waits_for(it.1));
         let witness = query
             .last_witness
             .and_then(|(at, agent)| Some((at, topology.place(agent)?.part as usize)));

@@ -177,7 +177,7 @@ impl OpenSweep {
         }
         self.heard += seats.len();
         self.short.push(part);
-        self.lacking.push(part);
+        self.agenda.note_news(part);
         // A store's parts share its link and its relays' budgets, so the others may be just behind.
         if is_working {
             self.receipts.topology.parts_beside(part).for_each(|other| self.wait_anew(at, other));

@@ -6,7 +6,7 @@ use rand::{Rng, seq::IteratorRandom};
 use tallyproof_sketch::QueryMask;
 
 use super::{
-    OpenSweep, Presence,
+    OpenSweep, Presence, TICK,
     flow::Flow,
     routes::{copies, fewer, routes},
 };
@@ -86,7 +86,7 @@ impl OpenSweep {
         (now < self.witnesses_given_up_at(flow, self.terms.last_moment) || is_needed())
             .then_some(())?;
         Some(match testimony.orders.tries {
-            _ if self.awaits_copy(now, flow) => Time::NEVER,
+            _ if self.awaits_copy(now, flow) => now + TICK,
             tries if self.is_unhurried(now, part, fleet) => {
                 let after = |time: Time| time + TUNING.longest_pause;
                 match testimony.has_new {
@@ -123,6 +123,7 @@ impl OpenSweep {
         let stand_in = flow
             .sole_bringer(now)
             .filter(|&it| flow.carriers.primary.is_some_and(|primary| primary != it));
+        let came_late = flow.sample > Some(flow.outlook.trip + TUNING.wary_patience);
         let testimony = &mut flow.testimony;
         let (round, is_new) = (testimony.orders.tries, std::mem::take(&mut testimony.has_new));
         let is_repeat = !is_new && !is_unhurried;
@@ -133,8 +134,11 @@ impl OpenSweep {
             *count = count.saturating_add(1);
             testimony.orders.repeat(now);
         }
-        // Hosts that are asked ahead have no time for a second trip.
-        let is_ahead = !is_repeat && !(testimony.seats() & testimony.asked_ahead).is_empty();
+        // Hosts that are asked ahead have no time for a second trip. Nor has a part whose receipts came
+        // late, and a lone query's witnesses are too few to make that worse.
+        let is_ahead = is_new
+            && (!(testimony.seats() & testimony.asked_ahead).is_empty()
+                || (came_late && self.queries.len() == 1));
         let is_divided = self.queries.len() > 1
             && !is_ahead
             && testimony.repeats == 0
