@@ -21,7 +21,7 @@ const SMALL_COUNT: u32 = 5;
 const TRIPS: u32 = 4;
 
 /// Each answer takes a few milliseconds in a large sweep, and too many at once would let the socket overflow.
-const ANSWERS_PER_TICK: usize = 8;
+const ANSWERS_PER_TICK: usize = 16;
 
 impl OpenSweep {
     /// Until when to wait for those hosts of a part that are `missing`, and why.
@@ -124,7 +124,7 @@ impl OpenSweep {
 
     /// Whether no more hosts are unheard than a verified answer may lack.
     fn has_heard_enough(&self) -> bool {
-        !self.receipts.counts().exceeds(self.receipts.topology.registry.settings.into())
+        !self.counts().exceeds(self.receipts.topology.registry.settings.into())
     }
 
     /// An answer that cannot be verified loses nothing by waiting. It does while late replies keep coming,
@@ -142,28 +142,47 @@ impl OpenSweep {
         }
     }
 
+    /// Like [`Self::wait_for_receipts`], among the parts that the usual patience waits for.
+    pub(super) fn awaits(&self, now: Time, query: &OpenQuery) -> bool {
+        self.awaited.iter().any(|&it| query.waits_for(it) && now < self.wait_in(it, query).0)
+    }
+
+    fn is_hoping(&self, now: Time, query: &OpenQuery) -> bool {
+        query.matched <= SMALL_COUNT && self.short.iter().any(|&it| now < self.hope_in(it, query))
+    }
+
+    /// A quick look that finds most waits. Only to show that none is left must every part be gone through.
+    fn surely_waits(&self, now: Time, query: &OpenQuery) -> bool {
+        self.awaits(now, query)
+            || self.direct.holds_up(now, query)
+            || self.waits_for_witnesses(now, query)
+            || self.is_hoping(now, query)
+    }
+
     /// What a query still waits for.
     fn waits_for(&self, now: Time, query: &OpenQuery) -> Option<WaitedFor> {
-        let is_hoping = || {
-            query.matched <= SMALL_COUNT
-                && self.short.iter().any(|&it| now < self.hope_in(it, query))
-        };
         (self.wait_for_receipts(now, query))
             .or_else(|| self.direct.holds_up(now, query).then_some(WaitedFor::DirectPath))
             .or_else(|| self.waits_for_witnesses(now, query).then_some(WaitedFor::Witnesses))
             .or_else(|| query.groups.as_ref()?.holds_up(now).then_some(WaitedFor::Values))
-            .or_else(|| is_hoping().then_some(WaitedFor::SmallCount))
+            .or_else(|| self.is_hoping(now, query).then_some(WaitedFor::SmallCount))
             .or_else(|| self.wait_while_spoiled(now, query))
             .or_else(|| self.wait_before_blaming(now, query))
     }
 
     /// Like [`Self::ended_wait`], if this tick has already `given` so many answers.
     pub fn answer_due(&mut self, now: Time, index: usize, given: usize) -> Option<WaitedFor> {
-        let (ended, query) = (self.ended_wait(now, index), &mut self.queries[index]);
+        let has_time = given < ANSWERS_PER_TICK || self.tick == super::TICK;
+        let (query, is_last) = (&self.queries[index], self.queries[index].request.deadline <= now);
+        if !is_last && !has_time && query.waited_for.is_some() {
+            return None;
+        }
+        let may_end = is_last || !self.surely_waits(now, query);
+        let ended = may_end.then(|| self.ended_wait(now, index)).flatten();
+        let query = &mut self.queries[index];
         query.waited_for =
             ended.map(|it| query.waited_for.filter(|_| it != WaitedFor::Deadline).unwrap_or(it));
-        let has_time = given < ANSWERS_PER_TICK || self.tick == super::TICK;
-        query.waited_for.filter(|_| has_time || query.request.deadline <= now)
+        query.waited_for.filter(|_| has_time || is_last)
     }
 
     /// `Some` once the query is to be answered, with the wait that was the last to end. Call it after each tick.
@@ -190,7 +209,7 @@ impl OpenSweep {
     /// and the others too if they alone would make it `suspect`, unless too much of the fleet is silent.
     pub fn parts_spared_by(&self, query: &OpenQuery) -> Vec<usize> {
         let is_short = |&part: &usize| !self.receipts.seats(part, Presence::Unheard).is_empty();
-        let (fleet, settings) = (self.receipts.counts(), self.receipts.topology.registry.settings);
+        let (fleet, settings) = (self.counts(), self.receipts.topology.registry.settings);
         let most_silent = u64::from(Tolerance::from(settings).silent_ppm) * fleet.total();
         let is_widespread = fleet.silent() * 1_000_000 > most_silent;
         let mut parts = match self.has_heard_enough() || is_widespread {

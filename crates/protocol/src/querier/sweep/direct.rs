@@ -235,7 +235,7 @@ impl OpenSweep {
         rng: &mut impl Rng,
         out: &mut Outbox,
     ) {
-        if self.is_answered() {
+        if self.is_answered() || !self.agenda.is_review {
             return;
         }
         self.call_those_down(now, paths, out);

@@ -24,14 +24,14 @@ use crate::{
 const SWEEPS_TO_ASK_ALL: usize = 16;
 
 impl OpenSweep {
-    /// Queues the flow's next orders, if they are due. Returns whether more may follow.
+    /// Queues the flow's next orders, if they are due. Returns when to look again, if more may follow.
     pub(super) fn order(
         &mut self,
         now: Time,
         part: usize,
         fleet: &FleetState,
         rng: &mut impl Rng,
-    ) -> bool {
+    ) -> Option<Time> {
         let receipts_at = self.next_receipts_order(now, &self.flows[part], part);
         // Repeats for replies that this querier has yet to open would put it further behind.
         let (flow, backlog) = (&self.flows[part], self.arrivals.backlog(now));
@@ -46,7 +46,7 @@ impl OpenSweep {
         if is_due(witnesses_at, self.flows[part].testimony.has_new) {
             self.order_witnesses(now, part, fleet);
         }
-        receipts_at.or(witnesses_at).is_some()
+        receipts_at.into_iter().chain(witnesses_at).min()
     }
 
     /// Orders are first repeated once their replies are overdue.
