@@ -158,6 +158,7 @@ impl Forger<'_> {
                 | FromAgent::Greeting(_)
                 | FromAgent::Knock(_)
                 | FromAgent::Short { .. }
+                | FromAgent::Witnesses { .. }
                 | FromAgent::Want(_)) => other,
                 FromAgent::Receipt { sweep, receipt: Receipt { ciphertext, .. }, echo } => {
                     FromAgent::Receipt {

@@ -20,6 +20,10 @@ const MAX_REQUESTS: usize = 256;
 /// Pages leave ahead of their request. Once none has come for this long, the rest were lost.
 const QUIET: Duration = Duration::from_millis(20);
 
+/// For this long after a link has begun to supply a text, no other is asked for it. Each has only one
+/// such turn, so none can keep the others out.
+pub const FIRST_CLAIM: Duration = Duration::from_millis(400);
+
 /// `L` tells links apart, and `R` is a request.
 pub struct Binder<L, R> {
     /// Oldest first.
@@ -45,15 +49,15 @@ struct Sheaf<L, R> {
     requests: VecDeque<R>,
     /// When its requests have waited long enough for their pages.
     quiet_at: Option<Time>,
-    /// Whether they have. More pages then come ahead of a newer request.
-    was_quiet: bool,
+    /// When it first brought a page, or was asked for some.
+    began_at: Option<Time>,
 }
 
 pub enum Due<L, R> {
     /// The sweep can be read. These requests came for it, by link and oldest first.
     Whole(SignedSweep, Vec<(L, VecDeque<R>)>),
-    /// This link's latest request is still short of so many pages, and so many requests have waited.
-    Short { sweep: SweepId, request: R, pages: usize, requests: usize },
+    /// This link's latest request is still short of so many pages, and came in so many copies.
+    Short { sweep: SweepId, request: R, pages: usize, copies: usize },
 }
 
 impl<L, R> Default for Binder<L, R> {
@@ -68,9 +72,8 @@ impl<L: Copy + Eq, R: Clone> Binder<L, R> {
         let sheaf = &mut bundle.sheaves[at];
         if sheaf.pages.len() < MAX_PAGES && sheaf.pages.iter().all(|it| it.number != page.number) {
             sheaf.pages.push(page);
-            if sheaf.quiet_at.is_some() || sheaf.was_quiet {
-                sheaf.quiet_at = Some(now + QUIET);
-            }
+            sheaf.began_at.get_or_insert(now);
+            sheaf.quiet_at = sheaf.quiet_at.map(|_| now + QUIET);
             bundle.has_news = true;
             bundle.try_to_bind();
         }
@@ -92,10 +95,6 @@ impl<L: Copy + Eq, R: Clone> Binder<L, R> {
         bundle.sweep.get_or_insert(sweep);
         bundle.try_to_bind();
         let sheaf = &mut bundle.sheaves[at];
-        if sheaf.was_quiet || bundle.is_whole && can_ask {
-            sheaf.requests.clear();
-        }
-        sheaf.was_quiet = false;
         if !bundle.is_whole {
             sheaf.requests.drain(..sheaf.requests.len().saturating_sub(MAX_REQUESTS - 1));
             sheaf.requests.push_back(request);
@@ -118,8 +117,8 @@ impl<L: Copy + Eq, R: Clone> Binder<L, R> {
         self.bundles.iter().filter_map(Bundle::due_at).min()
     }
 
-    /// The next thing that is due.
-    pub fn poll(&mut self, now: Time) -> Option<Due<L, R>> {
+    /// The next thing that is due. A link that `is_trusted` is asked for pages whatever the others claim.
+    pub fn poll(&mut self, now: Time, is_trusted: impl Fn(L) -> bool) -> Option<Due<L, R>> {
         self.forget_old(now);
         let at = self.bundles.iter().position(|it| it.due_at().is_some_and(|due| due <= now))?;
         if self.bundles[at].is_whole {
@@ -129,16 +128,20 @@ impl<L: Copy + Eq, R: Clone> Binder<L, R> {
         }
         let bundle = &mut self.bundles[at];
         let at = bundle.sheaves.iter().position(|it| it.quiet_at.is_some_and(|due| due <= now))?;
-        let held = bundle.pages_with(at).len();
+        let (sweep, held, link) = (bundle.id, bundle.pages_with(at).len(), bundle.sheaves[at].link);
+        let pages = bundle.sweep.as_ref()?.pages_needed().saturating_sub(held).max(1);
+        let has_claim = |it: &Sheaf<L, R>| it.began_at.is_some_and(|at| now - at < FIRST_CLAIM);
+        let is_claimed = bundle.sheaves.iter().any(|it| it.link != link && has_claim(it));
         let sheaf = &mut bundle.sheaves[at];
+        // If they were answered later, their stamps would make the link seem slow.
+        let mut requests = std::mem::take(&mut sheaf.requests);
         sheaf.quiet_at = None;
-        // Each request is answered once, or pages would set off more replies than a relay has sent requests.
-        if std::mem::replace(&mut sheaf.was_quiet, true) {
-            return self.poll(now);
+        let (copies, request) = (requests.len(), requests.pop_back()?);
+        if is_claimed && !has_claim(sheaf) && !is_trusted(link) {
+            return self.poll(now, is_trusted);
         }
-        let pages = bundle.sweep.as_ref()?.imprint()?.needed().saturating_sub(held).max(1);
-        let (request, requests) = (sheaf.requests.back()?.clone(), sheaf.requests.len());
-        Some(Due::Short { sweep: bundle.id, request, pages, requests })
+        sheaf.began_at.get_or_insert(now);
+        Some(Due::Short { sweep, request, pages, copies })
     }
 
     fn forget_old(&mut self, now: Time) {
@@ -171,8 +174,8 @@ impl<L: Copy + Eq, R: Clone> Binder<L, R> {
             }
         };
         let at = bundle.sheaves.iter().position(|it| it.link == link).unwrap_or_else(|| {
-            let (pages, is_apart, requests, quiet_at, was_quiet) = Default::default();
-            bundle.sheaves.push(Sheaf { link, pages, is_apart, requests, quiet_at, was_quiet });
+            let (pages, is_apart, requests, quiet_at, began_at) = Default::default();
+            bundle.sheaves.push(Sheaf { link, pages, is_apart, requests, quiet_at, began_at });
             bundle.sheaves.len() - 1
         });
         (bundle, at)
@@ -184,13 +187,11 @@ impl<L, R> Bundle<L, R> {
         self.sheaves.iter().any(|it| !it.requests.is_empty())
     }
 
-    /// A request that was short is not answered at once: its stamp would make the link seem slow.
     fn due_at(&self) -> Option<Time> {
-        let due_at =
-            |it: &Sheaf<L, R>| match self.is_whole && !(it.was_quiet && it.quiet_at.is_some()) {
-                true => (!it.requests.is_empty()).then(Time::default),
-                false => it.quiet_at,
-            };
+        let due_at = |it: &Sheaf<L, R>| match self.is_whole {
+            true => (!it.requests.is_empty()).then(Time::default),
+            false => it.quiet_at,
+        };
         self.sheaves.iter().filter_map(due_at).min()
     }
 
@@ -272,16 +273,31 @@ mod tests {
     fn a_request_is_told_once_how_many_pages_it_lacks_and_those_of_different_links_add_up() {
         let ([sent, read], mut binder) = (sweep(0), Binder::default());
         sent.draw_pages(1, 1).for_each(|it| binder.take(START, 'a', it));
-        assert!(binder.bind(START, ('a', read), ("request", true)).is_none());
-        assert!(binder.poll(START).is_none());
-        assert!(matches!(binder.poll(START + QUIET), Some(Due::Short { pages: 2, .. })));
+        assert!(binder.bind(START, ('a', read.clone()), ("request", true)).is_none());
+        assert!(binder.poll(START, |_| false).is_none());
+        assert!(matches!(binder.poll(START + QUIET, |_| false), Some(Due::Short { pages: 2, .. })));
         sent.draw_pages(2, 1).for_each(|it| binder.take(START + QUIET, 'a', it));
-        assert!(binder.poll(START + 2 * QUIET).is_none());
+        assert!(binder.poll(START + 2 * QUIET, |_| false).is_none());
 
+        assert!(binder.bind(START + 2 * QUIET, ('b', read), ("request", true)).is_none());
         sent.draw_pages(3, 2).for_each(|it| binder.take(START + 2 * QUIET, 'b', it));
-        let Some(Due::Whole(whole, _)) = binder.poll(START + 2 * QUIET) else { panic!("short") };
+        let Some(Due::Whole(whole, _)) = binder.poll(START + 2 * QUIET, |_| false) else {
+            panic!("short")
+        };
         assert_eq!(whole.to_copy(), sent.to_copy());
         assert!(binder.bundles.is_empty());
+    }
+
+    #[test]
+    fn a_link_that_drips_pages_keeps_another_from_being_asked_only_once_and_a_querier_never() {
+        let ([sent, read], mut binder) = (sweep(0), Binder::default());
+        let mut is_asked = |now: Time, link| {
+            sent.draw_pages(1, 1).for_each(|it| binder.take(now, 'a', it));
+            binder.bind(now, (link, read.clone()), ((), true));
+            binder.poll(now + QUIET, |it| it == 'q').is_some()
+        };
+        assert!(!is_asked(START, 'b') && is_asked(START, 'q') && is_asked(START, 'a'));
+        assert!(is_asked(START + FIRST_CLAIM, 'b'));
     }
 
     #[test]

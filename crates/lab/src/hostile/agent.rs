@@ -254,6 +254,21 @@ impl HostileAgent {
             FromAgent::Receipt { sweep, receipt, echo } => {
                 FromAgent::Receipt { sweep, receipt: self.receipt(sweep, path, receipt)?, echo }
             }
+            FromAgent::Witnesses { sweep, witnesses, echo } => {
+                let rewrite = |(query, seal, signature)| match self
+                    .rewrite(path, FromAgent::Witness { sweep, query, seal, signature, echo })?
+                {
+                    FromAgent::Witness { query, seal, signature, .. } => {
+                        Some((query, seal, signature))
+                    }
+                    _ => None,
+                };
+                FromAgent::Witnesses {
+                    sweep,
+                    witnesses: witnesses.into_iter().filter_map(rewrite).collect(),
+                    echo,
+                }
+            }
             FromAgent::Collected { sweep, receipts, echo } => FromAgent::Collected {
                 sweep,
                 receipts: self.aggregate(sweep, path, &receipts)?,

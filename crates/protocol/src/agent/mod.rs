@@ -23,7 +23,7 @@ use rand::{SeedableRng, rngs::SmallRng};
 
 use tallyproof_question::Host;
 use tallyproof_registry::{Credentials, MAX_PATHS, PublicKey, RelayId, SecretKey};
-use tallyproof_sketch::{Fingerprints, Opening, Receipt, Serial, Verdict, Witness};
+use tallyproof_sketch::{Fingerprints, Opening, QueryMask, Receipt, Serial, Verdict, Witness};
 
 pub use self::uplink::crowd_delay;
 pub use self::{
@@ -52,7 +52,7 @@ use crate::{
     wire::{
         Aggregate, DIRECT, Definitions, Errand, Frame, FromAgent, Kind, LinkKey, Mac, More,
         MovedStore, PartId, Poll, Request, Seats, SignedSweep, Stamp, SweepId, ToAgent,
-        ToCollector, WitnessRequest,
+        ToCollector, WITNESSES_PER_REPORT, WitnessRequest,
     },
 };
 
@@ -349,7 +349,7 @@ impl Agent {
             }
             ToAgent::Ask { sweep, stamp, copies, request, .. } => {
                 let asker = Asker { via: Via::Querier(from, key), stamp, copies };
-                self.take_cue(now, (sweep, frame.sweep), Cue::Ask(asker, request), out)
+                self.take_request(now, (sweep, frame), asker, request, out)
             }
             ToAgent::Page { page, .. } => {
                 self.take_page(now, MAX_PATHS, page);
@@ -432,7 +432,22 @@ impl Agent {
             }
         };
         let asker = Asker { via: Via::Relay(from), stamp, copies };
-        self.take_cue(now, (sweep, frame.sweep), Cue::Ask(asker, request), out)
+        self.take_request(now, (sweep, frame), asker, request, out)
+    }
+
+    fn take_request(
+        &mut self,
+        now: Time,
+        (id, frame): (SweepId, Frame<'_>),
+        asker: Asker,
+        request: Request,
+        out: &mut Outbox,
+    ) -> Option<()> {
+        let more = matches!(request, Request::Witness(_))
+            .then(|| frame.peek_with_more::<ToAgent>())
+            .flatten();
+        let held = more.and_then(|it| it.1.get(ToAgent::ALREADY_HELD)).unwrap_or_default();
+        self.take_cue(now, (id, frame.sweep), Cue::Ask(asker, request, held), out)
     }
 
     fn take_cue(
@@ -448,7 +463,7 @@ impl Agent {
 
     fn respond(&mut self, now: Time, at: usize, cue: Cue, out: &mut Outbox) -> Option<()> {
         match cue {
-            Cue::Ask(asker, request) => self.answer(now, at, asker, request, out),
+            Cue::Ask(asker, request, held) => self.answer(now, at, asker, (request, held), out),
             Cue::Poll(polled) => self.answer_poll(now, at, polled, out),
         }
     }
@@ -458,7 +473,7 @@ impl Agent {
         now: Time,
         at: usize,
         asker: Asker,
-        request: Request,
+        (request, held): (Request, QueryMask),
         out: &mut Outbox,
     ) -> Option<()> {
         let (Asker { stamp, copies, .. }, from) = (asker, asker.via.slot());
@@ -490,7 +505,7 @@ impl Agent {
                 let receipt = Receipt { run: Some(self.run.id), ..self.receipt(now, at)? };
                 self.reply(asker, &FromAgent::Receipt { sweep, receipt, echo: stamp }, out);
             }
-            Request::Witness(request) => self.testify(at, asker, request, out),
+            Request::Witness(request) => self.testify(at, asker, (request, held), out),
             Request::Text(request) => _ = self.send_texts(at, asker, request, out),
         }
         Some(())
@@ -594,7 +609,7 @@ impl Agent {
             None => None,
         };
         let (slot, is_poll) = match cue {
-            Cue::Ask(asker, _) => (asker.via.slot(), false),
+            Cue::Ask(asker, ..) => (asker.via.slot(), false),
             Cue::Poll(polled) => (polled.slot, true),
         };
         let checks = match self.uplinks.get_mut(slot) {
@@ -676,7 +691,13 @@ impl Agent {
         Some(Receipt { run: self.run.name_at(now), ..receipt })
     }
 
-    fn testify(&mut self, at: usize, asker: Asker, request: WitnessRequest, out: &mut Outbox) {
+    fn testify(
+        &mut self,
+        at: usize,
+        asker: Asker,
+        (request, skipped): (WitnessRequest, QueryMask),
+        out: &mut Outbox,
+    ) {
         let (OpenSweep { id, opened, .. }, agent) = (&self.open[at], self.credentials.agent);
         let Some(held) = self.keys(&self.open[at]) else { return };
         let token =
@@ -685,12 +706,22 @@ impl Agent {
             return;
         }
         let (sweep, queries) = (*id, opened.signed.sweep.queries);
-        for query in request.queries.iter().filter(|&it| it < queries) {
+        let shares = matches!(asker.via, Via::Relay(_)) && opened.signed.imprint().is_some();
+        let (mut all, echo) = (Vec::new(), asker.stamp);
+        for query in (request.queries - skipped).iter().filter(|&it| it < queries) {
             let known = self.open[at].signed.iter().find(|it| it.0 == query).map(|it| it.1);
             let Some(witness) = known.or_else(|| self.sign(at, query)) else { continue };
             self.open[at].signed.extend(known.is_none().then_some((query, witness)));
-            let (Witness { seal, signature, .. }, echo) = (witness, asker.stamp);
-            self.reply(asker, &FromAgent::Witness { sweep, query, seal, signature, echo }, out);
+            all.push((query, witness.seal, witness.signature));
+        }
+        for some in all.chunks(if shares { WITNESSES_PER_REPORT } else { 1 }) {
+            let reply = match *some {
+                [(query, seal, signature)] => {
+                    FromAgent::Witness { sweep, query, seal, signature, echo }
+                }
+                _ => FromAgent::Witnesses { sweep, witnesses: some.into(), echo },
+            };
+            self.reply(asker, &reply, out);
         }
     }
 

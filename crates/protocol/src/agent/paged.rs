@@ -2,7 +2,10 @@
 
 use std::net::SocketAddr;
 
-use super::{Agent, Asker, Polled, SLOTS};
+use tallyproof_registry::MAX_PATHS;
+use tallyproof_sketch::QueryMask;
+
+use super::{Agent, Asker, POLL_COPIES, Polled, SLOTS};
 use crate::{
     Outbox, Time,
     binder::Due,
@@ -16,7 +19,8 @@ const SEGMENT: usize = SLOTS;
 /// What has the agent read a sweep.
 #[derive(Clone, Copy)]
 pub(super) enum Cue {
-    Ask(Asker, Request),
+    /// With the queries whose witnesses the asker has already.
+    Ask(Asker, Request, QueryMask),
     Poll(Polled),
 }
 
@@ -45,7 +49,7 @@ impl Agent {
     /// The sweep with its text. If that has yet to come, the request waits for it.
     pub(super) fn bind(&mut self, now: Time, sweep: SignedSweep, cue: Cue) -> Option<SignedSweep> {
         let (link, can_ask) = match cue {
-            Cue::Ask(asker, _) => (asker.via.slot(), true),
+            Cue::Ask(asker, ..) => (asker.via.slot(), true),
             Cue::Poll(_) => (SEGMENT, false),
         };
         let whole = self.binder.bind(now, (link, sweep), (cue, can_ask));
@@ -58,7 +62,7 @@ impl Agent {
     }
 
     pub(super) fn wake_paged(&mut self, now: Time, out: &mut Outbox) {
-        while let Some(due) = self.binder.poll(now) {
+        while let Some(due) = self.binder.poll(now, |slot| slot == MAX_PATHS) {
             match due {
                 Due::Whole(sweep, cues) => {
                     for &cue in cues.iter().filter_map(|it| it.1.back()) {
@@ -67,9 +71,9 @@ impl Agent {
                     }
                 }
                 // It has no more copies than its request, and is far shorter. So it needs no allowance.
-                Due::Short { sweep, request: Cue::Ask(asker, _), pages, requests } => {
+                Due::Short { sweep, request: Cue::Ask(asker, ..), pages, copies } => {
                     let echo = Stamp { is_counted: false, ..asker.stamp };
-                    let copies = requests.min(TUNING.copies.into()) as u8;
+                    let copies = copies.min(TUNING.copies.into()) as u8;
                     let short = FromAgent::Short { sweep, pages: pages as u8, echo };
                     self.reply(Asker { copies, ..asker }, &short, out);
                 }
@@ -88,7 +92,7 @@ impl Agent {
     ) {
         let (agent, needed) = (self.credentials.agent, sweep.pages_needed());
         let needed = if attempt == 1 { needed } else { needed.div_ceil(3) };
-        for page in sweep.draw_pages((agent, attempt), Page::to_send(needed, super::POLL_COPIES)) {
+        for page in sweep.draw_pages((agent, attempt), Page::to_send(needed, POLL_COPIES)) {
             out.write(to, 1, |buffer| key.write(buffer, Kind::PageOnLan, agent.0, &page, &[]));
         }
     }

@@ -513,7 +513,7 @@ impl Node for Relay {
         if std::mem::take(&mut self.has_new_keys) {
             self.stores.welcome_all(now, &self.view, out);
         }
-        while let Some(Due::Whole(signed, waiting)) = self.binder.poll(now) {
+        while let Some(Due::Whole(signed, waiting)) = self.binder.poll(now, |_| false) {
             for frame in waiting.iter().flat_map(|it| &it.1).filter_map(|it| Frame::parse(it)) {
                 self.take_down(now, frame, Some(&signed), out);
             }

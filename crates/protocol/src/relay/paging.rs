@@ -1,16 +1,22 @@
 //! Which hosts a job sends pages to, and how many.
 //!
-//! A text is many times as long as a request, and a store's uplink may be narrow. So a host gets all of
-//! it once, if it should be running. After that it gets only as many pages as it says that it lacks.
+//! A text is many times as long as a request, and a store's uplink may be narrow. Its relays cannot see
+//! what the others send, but a host can. So a host gets the text unasked only while no other relay is likely
+//! to be sending it. Otherwise it gets as many pages as it says that it lacks.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, net::SocketAddr};
 
 use tallyproof_registry::AgentId;
 
-use super::job::Context;
+use super::{
+    budget::{age, has_left_since},
+    job::{Context, OVERHEAD_BYTES},
+};
 use crate::{
     Outbox, Time,
-    wire::{Kind, LinkKey, Page, Seats, ToAgent},
+    binder::FIRST_CLAIM,
+    tuning::TUNING,
+    wire::{DIRECT, Kind, LinkKey, Page, Seats, Stamp, ToAgent},
 };
 
 /// A stolen agent cannot have more sent to it than so many times the text.
@@ -18,60 +24,75 @@ const MAX_TEXTS_PER_HOST: usize = 6;
 
 #[derive(Default)]
 pub struct Paging {
-    /// The hosts that should be running.
-    pub expected: Seats,
-    /// By seat, how many pages it has been sent.
-    sent: BTreeMap<u8, usize>,
-    /// By seat, how many it has said that it lacks, since it was last sent any.
-    short: BTreeMap<u8, usize>,
+    /// The hosts that should be running, and the round that last listed them.
+    expected: Seats,
+    round: u8,
+    /// By seat, how many pages it has been sent, and when the last were.
+    sent: BTreeMap<u8, (usize, Time)>,
+    /// By seat, how many it has said that it lacks since it was last sent any, and when.
+    short: BTreeMap<u8, (usize, Time)>,
     /// When the store's budget may allow the next of those.
     pub send_at: Option<Time>,
 }
 
 impl Paging {
-    pub fn take_short(&mut self, seat: u8, pages: u8, cx: &Context<'_>) {
-        let (sent, needed) = (self.sent.get(&seat).copied().unwrap_or(0), cx.sweep.pages_needed());
-        if sent < MAX_TEXTS_PER_HOST * needed {
-            self.short.insert(seat, needed.min(pages.into()));
+    pub fn take_order(&mut self, expected: Seats, round: u8) {
+        (self.expected, self.round) = (expected, round);
+    }
+
+    pub fn take_short(&mut self, seat: u8, (pages, echo): (u8, Stamp), cx: &Context<'_>) {
+        let (sent, sent_at) = self.sent.get(&seat).copied().unwrap_or_default();
+        let needed = cx.sweep.pages_needed();
+        // What it said of an earlier request takes no account of the pages that are on their way.
+        if sent < MAX_TEXTS_PER_HOST * needed && has_left_since(sent_at, cx.now, age(cx.now, echo))
+        {
+            self.short.insert(seat, (needed.min(pages.into()), cx.now));
             self.send_at.get_or_insert(cx.now);
         }
     }
 
-    /// The next host that is to have pages now. They count as a first request, since they complete one.
+    /// The next host that is to have pages now. Those that lack the fewest go first, and ahead of any
+    /// other request. One that has waited long has most likely turned to another relay.
     pub fn next_short(&mut self, cx: &Context<'_>) -> Option<u8> {
-        self.send_at = (!self.short.is_empty()).then(|| cx.budget.ready_at(false));
-        self.send_at.filter(|&it| it <= cx.now).and(self.short.keys().next().copied())
+        self.short.retain(|_, it| cx.now - it.1 < FIRST_CLAIM);
+        let ready_at = (cx.budget.ready_at(false) - (TUNING.queueing / 4).into()).into();
+        self.send_at = (!self.short.is_empty()).then_some(ready_at);
+        self.send_at.filter(|&it| it <= cx.now)?;
+        self.short.iter().min_by_key(|it| *it.1).map(|it| *it.0)
     }
 
     pub fn forget(&mut self, seat: u8) {
         self.short.remove(&seat);
     }
 
-    /// Sends the pages that go ahead of a request in so many `copies`, and returns their bytes. The whole
-    /// text goes unasked only if the job `may_push`.
+    /// Sends the pages that go ahead of a request in so many `copies`, and returns their bytes.
     pub fn send(
         &mut self,
-        (seat, may_push, copies): (u8, bool, u8),
-        (agent, address, key): (AgentId, std::net::SocketAddr, LinkKey),
+        (seat, copies): (u8, u8),
+        (agent, address, key): (AgentId, SocketAddr, LinkKey),
         cx: &Context<'_>,
         out: &mut Outbox,
     ) -> usize {
         let Some(imprint) = cx.sweep.imprint() else { return 0 };
-        let is_first = may_push && self.expected.contains(seat) && !self.sent.contains_key(&seat);
-        let count = match self.short.remove(&seat) {
-            // Another try would cost another round trip.
-            Some(lacking) => Page::to_send(lacking, copies.max(2)),
-            None if is_first => Page::to_send(imprint.needed(), copies),
+        let is_alone = self.round == 0 && cx.relay != DIRECT;
+        let is_cheap = copies > 1 && self.expected.len() <= TUNING.few_hosts;
+        let is_first = self.expected.contains(seat) && !self.sent.contains_key(&seat);
+        let lacking = match self.short.remove(&seat) {
+            Some((lacking, _)) => lacking,
+            None if is_first && (is_alone || is_cheap) => imprint.needed(),
             None => return 0,
         };
+        // Spare pages save a round trip, which is worth them unless the link is what takes the time.
+        let is_narrow = cx.budget.is_tight(cx.now) || cx.budget.queue(cx.now) > TUNING.queueing / 2;
+        let count = Page::to_send(lacking, if is_narrow { 1 } else { copies.max(2) });
         let sent = self.sent.entry(seat).or_default();
-        for page in cx.sweep.draw_pages((cx.relay, *sent, cx.now.micros), count) {
+        for page in cx.sweep.draw_pages((cx.relay, sent.0, cx.now), count) {
             let message = ToAgent::Page { relay: cx.relay, page };
             out.write(address, 1, |buffer| {
                 key.write(buffer, Kind::ToAgent, agent.0, &message, &[])
             });
         }
-        *sent += count;
-        count * (super::job::OVERHEAD_BYTES + imprint.page_bytes())
+        *sent = (sent.0 + count, cx.now);
+        count * (OVERHEAD_BYTES + imprint.page_bytes())
     }
 }

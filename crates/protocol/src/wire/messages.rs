@@ -305,6 +305,12 @@ pub enum FromAgent {
         pages: u8,
         echo: Stamp,
     },
+    /// Several, each with its query. Only to a relay, and in a paged sweep.
+    Witnesses {
+        sweep: SweepId,
+        witnesses: Vec<(u8, Seal, Signature)>,
+        echo: Stamp,
+    },
 }
 
 /// From a relay to the relay or querier above it. A querier reads its aggregates as `Packed`.
@@ -364,12 +370,18 @@ pub struct Readings {
     pub budget_kbit_s: u16,
 }
 
+impl ToAgent {
+    /// The extension of a request for witnesses that has the queries whose witnesses have come.
+    pub const ALREADY_HELD: u8 = 1;
+}
+
 impl FromAgent {
     /// The sweep that it answers, and the stamp that it echoes.
     pub fn answers(&self) -> Option<(SweepId, Option<Stamp>)> {
         match *self {
             Self::Receipt { sweep, echo, .. }
             | Self::Witness { sweep, echo, .. }
+            | Self::Witnesses { sweep, echo, .. }
             | Self::Short { sweep, echo, .. }
             | Self::Text { sweep, echo, .. } => Some((sweep, Some(echo))),
             Self::Collected { sweep, echo, .. } => Some((sweep, echo)),

@@ -56,10 +56,11 @@ impl Page {
     pub const MOST_NEEDED: usize = Imprint::MAX_BYTES.div_ceil(MAX_PAGE_BYTES);
 
     /// How many to send, so that this many come through a link that loses a fifth about as surely as one
-    /// datagram does in so many copies.
+    /// datagram does in so many copies. For one copy, it is so few that hardly any is wasted.
     pub fn to_send(needed: usize, copies: u8) -> usize {
-        let spare = 0.67 * f64::from(copies.saturating_sub(1)) * (needed as f64).sqrt();
-        (1.25 * needed as f64 + spare - 0.25).ceil() as usize
+        let (needed, spare) = (needed as f64, f64::from(copies.saturating_sub(1)));
+        let lost = if copies > 1 { needed / 4.0 } else { needed / 6.0 };
+        (needed + lost + 0.67 * spare * needed.sqrt() - 0.25).ceil() as usize
     }
 }
 

@@ -221,6 +221,7 @@ impl World {
                     message @ (FromAgent::Receipt { sweep, .. }
                     | FromAgent::Collected { sweep, .. }
                     | FromAgent::Witness { sweep, .. }
+                    | FromAgent::Witnesses { sweep, .. }
                     | FromAgent::Text { sweep, .. }),
                 ) => edit(sent.sweep(sweep), message)
                     .into_iter()

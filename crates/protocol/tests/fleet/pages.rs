@@ -142,7 +142,7 @@ fn a_stolen_agent_that_always_lacks_pages_gets_the_text_only_a_few_times() {
     world.meddle(move |sent, out| {
         match sent.message(Kind::FromAgent).filter(|_| sent.from == own) {
             Some(FromAgent::Receipt { sweep, echo, .. }) => (0..50).for_each(|n| {
-                let echo = Stamp { sent_ms: echo.sent_ms.wrapping_sub(n), ..echo };
+                let echo = Stamp { sent_ms: echo.sent_ms.wrapping_add(n), ..echo };
                 sent.rewrite(&FromAgent::Short { sweep, pages: u8::MAX, echo }, out)
             }),
             _ => sent.pass(out),
