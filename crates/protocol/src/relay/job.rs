@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use tallyproof_registry::{MAX_PATHS, RelayId, RelayView, SecretKey};
-use tallyproof_sketch::Fingerprint;
+use tallyproof_sketch::{Fingerprint, QueryMask};
 
 use super::{
     budget::Budget, paging::Paging, receipts::Receipts, stores::Part, texts::Texts,
@@ -19,8 +19,8 @@ use crate::{
     timing::Retry,
     tuning::TUNING,
     wire::{
-        Content, FromAgent, Kind, More, PartId, Reply, Request, Route, Seats, SignedSweep, Stamp,
-        Task, ToAgent, Turn, Work,
+        Content, DIRECT, FromAgent, Kind, More, PartId, Reply, Request, Route, Seats, SignedSweep,
+        Stamp, Task, ToAgent, Turn, WITNESSES_PER_REPORT, Work,
     },
 };
 
@@ -152,7 +152,7 @@ impl Job {
         let contents = match (&mut self.goods, task.work) {
             (Goods::Receipts(goods), Work::Receipts { expected, absent, method }) => {
                 if is_latest {
-                    self.paging.expected = expected;
+                    self.paging.take_order(expected, task.round);
                     goods.take_order((expected, absent), (method, task.round), cx);
                 }
                 goods.lacking(self.part, cx)
@@ -200,12 +200,18 @@ impl Job {
             (Goods::Witnesses(goods), &FromAgent::Witness { query, seal, signature, .. }) => {
                 goods.take_witness((seat, query), seal, signature, cx).is_some()
             }
+            (Goods::Witnesses(goods), FromAgent::Witnesses { witnesses, .. }) => {
+                let take = |&(query, seal, signature)| {
+                    goods.take_witness((seat, query), seal, signature, cx)
+                };
+                witnesses.iter().filter_map(take).count() > 0
+            }
             (Goods::Texts(goods), FromAgent::Text { query, text, .. }) => {
                 goods.take_text((seat, *query), text)
             }
-            (Goods::Receipts(goods), &FromAgent::Short { pages, .. }) => {
+            (Goods::Receipts(goods), &FromAgent::Short { pages, echo, .. }) => {
                 if goods.missing().contains(seat) {
-                    self.paging.take_short(seat, pages, cx);
+                    self.paging.take_short(seat, (pages, echo), cx);
                 }
                 false
             }
@@ -467,12 +473,16 @@ impl Job {
         };
         let link = cx.part.link(seat)?;
         let (address, key) = (link.contact?.address, link.key?);
-        // The relay that it helps may have sent the text, so that takes room to spare.
-        let may_push = !self.is_helping || copies > 1;
-        let pages = self.paging.send((seat, may_push, copies), (link.agent, address, key), cx, out);
-        let copies = if pages > 0 { TUNING.copies } else { copies };
-        let each =
-            if let Goods::Texts(it) = &self.goods { it.likely_bytes() } else { WITNESS_BYTES };
+        let pages = self.paging.send((seat, copies), (link.agent, address, key), cx, out);
+        // Pages are of no use without their request.
+        let copies = if pages > 0 { copies.max(2) } else { copies };
+        let (each, held) = match (&self.goods, request) {
+            (Goods::Texts(it), _) => (it.likely_bytes(), QueryMask::default()),
+            (Goods::Witnesses(it), Request::Witness(all)) => {
+                (WITNESS_BYTES, all.queries - it.unanswered(seat))
+            }
+            _ => Default::default(),
+        };
         let reply_bytes = match request {
             Request::Receipt | Request::NamedReceipt => {
                 OVERHEAD_BYTES + size_of::<Fingerprint>() * cx.sweep.sweep.receipt_words()
@@ -482,7 +492,13 @@ impl Job {
                     + size_of::<Seats>()
                     + expected.len() * cx.sweep.sweep.receipt_bits() / 8
             }
-            Request::Witness(it) | Request::Text(it) => (OVERHEAD_BYTES + each) * it.queries.len(),
+            Request::Witness(it) if cx.relay != DIRECT && cx.sweep.imprint().is_some() => {
+                let count = (it.queries - held).len();
+                OVERHEAD_BYTES * count.div_ceil(WITNESSES_PER_REPORT) + each * count
+            }
+            Request::Witness(it) | Request::Text(it) => {
+                (OVERHEAD_BYTES + each) * (it.queries - held).len()
+            }
         };
         // A host that is asked for anything else has sent a receipt, so it has the sweep.
         let sweep = if let Goods::Receipts(_) = self.goods { &cx.sweep.bytes[..] } else { &[] };
@@ -499,8 +515,11 @@ impl Job {
         }
         let message =
             ToAgent::Ask { relay: cx.relay, sweep: cx.sweep.id(), stamp, copies, request };
-        out.write(address, copies, |buffer| {
-            key.write(buffer, Kind::ToAgent, link.agent.0, &message, sweep)
+        let more =
+            More::default().with_any(ToAgent::ALREADY_HELD, Some(held).filter(|it| !it.is_empty()));
+        out.write(address, copies, |buffer| match more.0.is_empty() {
+            true => key.write(buffer, Kind::ToAgent, link.agent.0, &message, sweep),
+            false => key.write(buffer, Kind::ToAgent, link.agent.0, &(&message, &more), sweep),
         });
         Some(())
     }

@@ -99,7 +99,7 @@ impl Witnesses {
         self.reports[known..].iter().map(|it| it.1.clone()).collect()
     }
 
-    fn unanswered(&self, seat: u8) -> QueryMask {
+    pub fn unanswered(&self, seat: u8) -> QueryMask {
         let answered = self.answered.get(&seat).copied().unwrap_or_default();
         self.requests.get(&seat).map(|it| it.queries - answered).unwrap_or_default()
     }
