@@ -14,6 +14,9 @@ const LONGEST_SPREAD: Duration = Duration::from_millis(900);
 /// A further query costs mostly its witnesses, which are about as much work as this many hosts.
 const QUERY_COST: usize = 16_000;
 
+/// The part of that which comes with the receipts. The window paces the rest.
+const VERDICTS_COST: usize = QUERY_COST / 4;
+
 const WIDEST: usize = Form::Paged.max_queries();
 
 /// So few queries are not taken for the cause of any lateness until an answer is spoiled.
@@ -74,12 +77,13 @@ impl Limits {
 
     /// The time over which to start the flows of this many hosts.
     pub fn spread(&self, hosts: usize, queries: usize) -> Duration {
-        Duration::from_secs_f64(work(hosts, queries) / self.hosts_per_s.get()).min(LONGEST_SPREAD)
+        let work = hosts + queries.saturating_sub(1) * hosts.min(VERDICTS_COST);
+        Duration::from_secs_f64(work as f64 / self.hosts_per_s.get()).min(LONGEST_SPREAD)
     }
 
     /// Whether a sweep has a lone query, or its others add less work than one would in a large fleet.
     pub fn is_light(&self, hosts: usize, queries: usize) -> bool {
-        work(hosts, queries) < (hosts + QUERY_COST) as f64
+        queries.saturating_sub(1) * hosts.min(QUERY_COST) < QUERY_COST
     }
 
     pub fn width(&self) -> usize {
@@ -134,9 +138,4 @@ impl Limits {
         self.width.follow(now, size.started_at, used as f64, lag, TUNING.lag);
         self.width.set(self.width.get().max((size.hosts / QUERY_COST) as f64));
     }
-}
-
-/// In hosts that are asked one question.
-fn work(hosts: usize, queries: usize) -> f64 {
-    (hosts + queries.saturating_sub(1) * hosts.min(QUERY_COST)) as f64
 }

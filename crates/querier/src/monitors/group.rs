@@ -11,9 +11,9 @@ use super::stored::Stored;
 /// However busy the fleet is, so many may be checked together. So no load starves a monitor.
 const LEAST_TOGETHER: usize = 12;
 
-/// A group and its rest take about 5 s. Groups are sized for somewhat longer, and so work off a backlog
+/// A group and its rest take 5 to 7 s. Groups are sized for longer, and so work off a backlog
 /// without ever being much larger than their monitors' periods need.
-const TURN_S: f64 = 8.0;
+const TURN_S: f64 = 10.0;
 
 /// The text that leaves analysts room in a plain sweep.
 pub const PLAIN_BYTES: usize = 600;

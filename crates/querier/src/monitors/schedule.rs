@@ -513,7 +513,7 @@ mod tests {
             let share = Capacity { form: Form::Paged, queries }.into();
             Progress { share, ..Progress::default() }.next_group(all, Timestamp::UNIX_EPOCH).len()
         };
-        assert_eq!([size(50, 255), size(500, 255), size(3000, 255)], [12, 22, 127]);
+        assert_eq!([size(50, 255), size(500, 255), size(3000, 255)], [12, 27, 127]);
         assert_eq!([size(3000, 50), size(3000, 1)], [25, 12]);
     }
 }

@@ -58,6 +58,14 @@ fn analysts_cannot_use_up_the_monitors_even_by_racing() {
     assert_eq!(rig.get("/v1/monitors")["monitors"].as_array().unwrap().len(), 20);
     assert_eq!(set(&ann, "first"), 200, "replacing a monitor takes no new place");
 
+    // That leaves 180 of the 3,000 places. None of these conflicts with another.
+    thread::scope(|scope| {
+        for racer in 0..20 {
+            let client = &rig.client;
+            let is_set = move |n| set(client, &format!("bulk-{racer}-{n}")) == 200;
+            scope.spawn(move || assert!((0..140).all(is_set)));
+        }
+    });
     let others = ["b", "c", "d", "e", "f", "g", "h", "i"];
     let made = others.map(|name| fill(name, &rig.client_for(name, ANALYST)));
     assert_eq!(made, [20, 20, 20, 20, 20, 20, 10, 0]);
