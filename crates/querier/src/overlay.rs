@@ -423,7 +423,9 @@ impl<L: Link> Thread<L> {
                 let held = asker.held.max(self.querier.queued().filter(is_own).count());
                 let ask = if asker.goes_first {
                     Querier::ask_first
-                } else if self.querier.is_fair_share(now, held, &prompt) {
+                } else if self.querier.is_fair_share(now, held, &prompt)
+                    || self.querier.can_look_up(now, &prompt, &scope)
+                {
                     Querier::ask_in
                 } else {
                     return drop(reply.send(Err(Refusal::overloaded())));

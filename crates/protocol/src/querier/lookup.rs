@@ -91,6 +91,8 @@ impl Querier {
         let is_plain = prompt.errand.is_none() && !prompt.options.needs_fingerprints();
         (is_plain && self.lookups.vouched.contains(&now)).then_some(())?;
         let hosts = Vec::from_iter(scope.agents().take(MAX_HOSTS + 1));
+        // The scope may be of another version of the registry.
+        hosts.iter().try_for_each(|&it| self.topology.place(it).map(drop))?;
         let store_of = |agent: AgentId| self.topology.registry.agents[agent.index()].store;
         let has_room = |store| {
             let lately = self.lookups.lately.iter().filter(|it| it.1 == store && now - it.0 < PER);

@@ -142,3 +142,13 @@ fn a_question_about_much_of_a_tiny_fleet_is_swept() {
         assert_eq!(world.sweeps.len(), sweeps + 1, "{question}");
     }
 }
+
+#[test]
+fn a_host_is_looked_up_while_the_queue_has_no_room() {
+    let mut world = fleet();
+    let long = |n: usize| format!("'{}' == '' && n < 0", blake3::hash(&n.to_be_bytes()));
+    assert!((0..10_000).any(|n| world.submit(&long(n)).is_none()));
+    let answer = world.ask(&format!("host == 'h7' && !({})", long(0)));
+    assert_exactly(&answer, 1);
+    assert!(was_looked_up(&answer));
+}
