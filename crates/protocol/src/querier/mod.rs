@@ -192,7 +192,9 @@ impl Querier {
         question: (Prompt, Scope),
         budget: Duration,
     ) -> Result<Ticket, Overloaded> {
-        (self.room_for(now, &question.0) > 0).then_some(()).ok_or(Overloaded)?;
+        let (prompt, scope) = &question;
+        let is_admitted = self.room_for(now, prompt) > 0 || self.can_look_up(now, prompt, scope);
+        is_admitted.then_some(()).ok_or(Overloaded)?;
         self.enqueue((now, unix_ms), question, budget, false)
     }
 
