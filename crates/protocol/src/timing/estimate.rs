@@ -64,6 +64,11 @@ impl Estimate {
         self.least.map(|_| self.low)
     }
 
+    /// Like [`Self::trip`], once it is no longer any one source's word.
+    pub fn agreed_trip(&self) -> Option<Duration> {
+        self.trip().filter(|_| self.samples.len() > SAMPLES / 2)
+    }
+
     /// Distance is the same each time, and a backlog is not.
     pub fn is_steady(&self) -> bool {
         self.median - self.low < TUNING.shortest_pause

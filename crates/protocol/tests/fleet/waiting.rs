@@ -5,6 +5,7 @@ use std::time::Duration;
 use tallyproof_protocol::wire::{Down, FromAgent, Kind, Work};
 use tallyproof_sketch::{Answer, Status};
 
+use crate::direct::hide;
 use crate::overload::ask_steadily;
 use crate::world::{BUDGET, World, assert_exactly, ms, on_every_seed, on_most_seeds};
 
@@ -287,4 +288,21 @@ fn a_host_that_is_down_in_a_far_store_costs_no_second_trip() {
     let (answer, wait) = timed(&mut world, "n % 120 == 1");
     assert_eq!((answer.unheard_count, answer.direct_path.was_down), (1, false));
     assert!(wait < usual + ms(300), "{wait:?}, and {usual:?} is usual");
+}
+
+/// Hosts time the path with no relay as they start, and again only minutes later.
+#[test]
+fn round_trips_that_were_timed_in_a_crowd_do_not_lengthen_the_wait_for_a_dead_host() {
+    let mut world = World::with_stores(1200, 12, 12, 3, 1);
+    world.loss = 0.0;
+    world.slow_down(0..12, 200);
+    world.open_direct_paths();
+    world.slow_down(0..0, 0);
+    world.warm_up();
+    hide(&mut world, |n| n % 12 == 0 && n < 72);
+    assert_exactly(&world.ask("n < 30"), 30);
+    world.wait(3);
+    world.unplug(|n| n == 600);
+    let wait = world.time("n < 30", 30);
+    assert!(wait < ms(700), "{wait:?}");
 }

@@ -1,6 +1,11 @@
 //! Hosts of a part that have lately been slow.
 
-use crate::{Time, wire::Seats};
+use std::time::Duration;
+
+use crate::{Time, tuning::TUNING, wire::Seats};
+
+/// Long enough for two more sweeps of an idle fleet.
+const ON_TRIAL_FOR: Duration = Duration::from_secs(40);
 
 /// Each host counts until a time of its own. Chance makes some host of a large part late every few
 /// minutes, so with one time for all of them, none would ever be forgotten.
@@ -8,6 +13,10 @@ use crate::{Time, wire::Seats};
 pub struct Lately(Vec<(Seats, Time)>);
 
 impl Lately {
+    pub fn new(seats: Seats, until: Time) -> Self {
+        Self(vec![(seats, until)])
+    }
+
     pub fn at(&self, now: Time) -> Seats {
         self.0.iter().filter(|it| now < it.1).fold(Seats::default(), |all, it| all | it.0)
     }
@@ -17,26 +26,40 @@ impl Lately {
         self.0.iter().map(|it| it.1).max().unwrap_or_default()
     }
 
+    /// Many hosts that are late together, for the first time, have most likely met an outage. They count
+    /// only until the next sweeps have shown whether they stay late.
     pub fn add(&mut self, now: Time, seats: Seats, until: Time) {
+        let new = seats - self.at(now);
+        let on_trial = if new.len() > TUNING.few_hosts { new } else { Seats::default() };
         self.0.iter_mut().for_each(|it| it.0 -= seats);
-        self.0.push((seats, until));
+        self.0.extend([(on_trial, now + ON_TRIAL_FOR), (seats - on_trial, until)]);
         self.0.retain(|it| now < it.1 && !it.0.is_empty());
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
+
+    fn at(seconds: u64) -> Time {
+        Duration::from_secs(seconds).into()
+    }
 
     #[test]
     fn a_slow_host_is_forgotten_in_its_own_time_however_often_its_neighbours_are_late() {
-        let (mut slow, at) = (Lately::default(), |s| Time::from(Duration::from_secs(s)));
+        let mut slow = Lately::default();
         for (now, seat) in [(0, 1), (0, 2), (400, 2), (500, 3)] {
             slow.add(at(now), Seats::only(seat), at(now + 600));
         }
         let seats = [599, 600, 1000, 1100].map(|now| Vec::from_iter(slow.at(at(now)).iter()));
         assert_eq!(seats, [vec![1, 2, 3], vec![2, 3], vec![3], vec![]]);
+    }
+
+    #[test]
+    fn hosts_that_are_late_together_are_soon_forgotten_unless_they_are_late_again() {
+        let mut slow = Lately::default();
+        slow.add(at(0), (0..50).collect(), at(600));
+        slow.add(at(20), (0..10).collect(), at(620));
+        assert_eq!([39, 40, 619].map(|now| slow.at(at(now)).len()), [50, 10, 10]);
     }
 }

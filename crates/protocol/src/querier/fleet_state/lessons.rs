@@ -58,11 +58,7 @@ impl FleetState {
             for (source, ms) in (0..=u32::MAX).rev().zip(trips_ms) {
                 trips.add(now, source, Duration::from_millis(ms.into()));
             }
-            let [slow, very_slow] = slow.map(|(seats, left)| {
-                let mut lately = Lately::default();
-                lately.add(now, seats, now + left);
-                lately
-            });
+            let [slow, very_slow] = slow.map(|(seats, left)| Lately::new(seats, now + left));
             let learned =
                 Learned { trips, missed, resting, slow, very_slow, primary, ..Learned::default() };
             self.parts.insert(id, learned);

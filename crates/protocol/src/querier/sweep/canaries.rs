@@ -21,7 +21,7 @@ pub struct Canaries {
     answered: HashSet<StoreId>,
     /// The others that lack a host.
     owed: BTreeMap<StoreId, Owed>,
-    has_the_down: bool,
+    has_begun: bool,
 }
 
 struct Owed {
@@ -33,13 +33,15 @@ struct Owed {
 }
 
 impl Canaries {
-    /// Takes the parts whose missing hosts are being asked, and adds those of the hosts that are down.
-    pub fn want(&mut self, asked: impl Iterator<Item = usize>, receipts: &Receipts, paths: &Paths) {
-        let is_new = !std::mem::replace(&mut self.has_the_down, true);
+    /// Takes the parts whose missing hosts are being asked, and adds the far ones and those of the hosts
+    /// that are down.
+    pub fn want(&mut self, asked: impl Iterator<Item = usize>, (receipts, flows): (&Receipts, &[Flow]), paths: &Paths) {
+        let is_new = !std::mem::replace(&mut self.has_begun, true);
         let down = paths.down().take_while(|_| is_new);
         let down = down.filter(|&it| receipts.presence(it) == Some(Presence::Unheard));
         let down = down.filter_map(|it| Some(receipts.topology.place(it)?.part as usize));
-        for part in asked.chain(down) {
+        let far = (0..flows.len()).take_while(|_| is_new).filter(|&it| flows[it].outlook.is_far);
+        for part in asked.chain(down).chain(far) {
             let store = receipts.topology.parts[part].id.store;
             if !self.answered.contains(&store) {
                 self.owed.entry(store).or_insert(Owed {

@@ -53,7 +53,9 @@ impl OpenSweep {
     }
 
     pub(super) fn usual_wait(&self) -> UsualWait {
-        UsualWait { tolerated: self.tolerated, median_trip: self.median_trip, heard: self.heard }
+        let (tolerated, median_trip, heard) = (self.tolerated, self.median_trip, self.heard);
+        let (lag, is_paged) = (self.lag.of_most(), self.signed.pages_needed() > 1);
+        UsualWait { tolerated, median_trip, lag, heard, is_paged }
     }
 
     /// When a part's missing witnesses are given up. Their hosts have only just been heard, so they are
@@ -159,10 +161,15 @@ impl OpenSweep {
             || self.is_hoping(now, query)
     }
 
+    /// That includes hosts which its bound has left out. They may yet get their turn, or come through relays.
+    fn awaits_direct_path(&self, now: Time, query: &OpenQuery) -> bool {
+        !self.direct.is_complete(now, query, &self.receipts)
+    }
+
     /// What a query still waits for.
     fn waits_for(&self, now: Time, query: &OpenQuery) -> Option<WaitedFor> {
         (self.wait_for_receipts(now, query))
-            .or_else(|| self.direct.holds_up(now, query).then_some(WaitedFor::DirectPath))
+            .or_else(|| self.awaits_direct_path(now, query).then_some(WaitedFor::DirectPath))
             .or_else(|| self.waits_for_witnesses(now, query).then_some(WaitedFor::Witnesses))
             .or_else(|| query.groups.as_ref()?.holds_up(now).then_some(WaitedFor::Values))
             .or_else(|| self.is_hoping(now, query).then_some(WaitedFor::SmallCount))
@@ -226,7 +233,7 @@ impl OpenSweep {
         let has_waited = self.wait_for_receipts(now, query).is_none()
             && (now >= query.last_moment || !self.waits_for_witnesses(now, query))
             && self.wait_before_blaming(now, query).is_none();
-        has_waited && self.direct.is_complete(now, query, &self.receipts)
+        has_waited && !self.awaits_direct_path(now, query)
     }
 }
 

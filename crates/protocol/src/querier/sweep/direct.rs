@@ -38,6 +38,9 @@ const AT_THE_LATEST: Duration = Duration::from_secs(1);
 /// short patience from here. That is time for about three tries.
 pub(super) const TRIES: Duration = TUNING.short_patience.saturating_add(TUNING.shortest_pause);
 
+/// More hosts of a part than this are costly to ask one by one.
+const MANY: usize = 2 * TUNING.few_hosts;
+
 /// The most hosts of a sweep that are asked here only because their witnesses are overdue, and
 /// the most because they are far away.
 const MAX_OVERDUE: usize = Sketch::MATCHES + Sketch::NON_MATCHES;
@@ -90,9 +93,8 @@ struct Asked {
     heard_at: Time,
     /// Whether they have been asked for long enough that their silence shows them to be down.
     has_had_its_tries: bool,
-    /// The hosts that have replied with a tag which did not open. Each lengthens the wait once, since it is
-    /// running, and may only have yet to name its run.
-    garbled: Seats,
+    /// The hosts that have replied with no receipt that counts.
+    running: Seats,
     /// The witnesses that have been checked, by seat and query, so that a false one costs only once.
     checked: HashSet<(u8, u8)>,
 }
@@ -177,7 +179,7 @@ impl Direct {
             asked_at: Time::default(),
             heard_at: Time::default(),
             has_had_its_tries: false,
-            garbled: Seats::default(),
+            running: Seats::default(),
             checked: HashSet::new(),
         })
     }
@@ -200,6 +202,16 @@ impl Asked {
     /// The hosts may have to do without their collectors, which take as long as the tries to fail.
     fn tried_at(&self) -> Time {
         self.asked_at + self.round_trip + TRIES * if self.has_collectors { 2 } else { 1 }
+    }
+
+    /// These hosts have replied with a tag that did not open, or that they lack pages. Each lengthens the
+    /// wait once, since it is running, and may only have yet to name its run or to read the sweep.
+    fn note_running(&mut self, now: Time, seats: Seats) {
+        if !(seats - self.running).is_empty() {
+            self.running |= seats;
+            self.heard_at = now + TUNING.wary_patience;
+            self.receipts.order_at = self.receipts.order_at.min(now + TUNING.shortest_pause);
+        }
     }
 
     /// While many are missing, each reply shows that more may come.
@@ -244,7 +256,8 @@ impl OpenSweep {
         let (receipts, topology) = (&*self.receipts, &*self.receipts.topology);
         let Direct { canaries, asked, waits, .. } = &mut self.direct;
         let round_trip = |part| round_trip((part, &self.flows[part]), topology, paths);
-        canaries.want(asked.keys().copied(), receipts, paths);
+        let lacking = asked.iter().filter(|it| !it.1.receipts.seats.is_empty());
+        canaries.want(lacking.map(|it| *it.0), (receipts, &self.flows), paths);
         let sweep = (&self.signed, receipts, &self.flows[..]);
         let owed = canaries.send(now, sweep, (paths, round_trip), rng, out);
         waits.extend(owed.into_iter().map(|(part, until)| Wait {
@@ -344,7 +357,7 @@ impl OpenSweep {
                 || is_pressed
                 || self.awaited.binary_search(&part).is_err();
             // Many hosts cost more to ask for again, so they wait for the other relays.
-            let is_quiet = match flow.expected.len() > TUNING.few_hosts {
+            let is_quiet = match flow.expected.len() > MANY {
                 _ if flow.expected.is_empty() => flow.is_overdue(now),
                 true => {
                     has_room && flow.is_contested(now) && flow.news_at + flow.outlook.trip <= now
@@ -415,7 +428,7 @@ impl OpenSweep {
                 asked.receipts = Chore { seats: asked.receipts.seats | taken, ..Chore::default() };
                 asked.asked_at = now;
                 asked.has_collectors = asked.method == Method::OverLan
-                    && asked.receipts.seats.len() > 2 * TUNING.few_hosts
+                    && asked.receipts.seats.len() > MANY
                     && !only_just_fits(asked.round_trip + TRIES);
                 let guesses = topology
                     .agents(part, taken)
@@ -474,6 +487,10 @@ impl OpenSweep {
             topology.parts_beside(part as usize).for_each(|it| self.direct.reachable[it] = None);
         }
         let part = part as usize;
+        let id = topology.parts[part].id;
+        if let Some((_, Some(echo))) = reply.answers() {
+            paths.budgets.entry(id.store).or_default().take_echo(now, (id, seat), echo);
+        }
         let was_asked =
             self.direct.asked.get(&part).is_some_and(|it| it.receipts.seats.contains(seat));
         match *reply {
@@ -494,10 +511,7 @@ impl OpenSweep {
         let is_witness = matches!(reply, FromAgent::Witness { .. });
         let chore = if is_witness { &mut asked.witnesses } else { &mut asked.receipts };
         chore.seats.contains(seat).then_some(())?;
-        let budget = paths.budgets.entry(topology.parts[part].id.store).or_default();
-        if let Some((_, Some(echo))) = reply.answers() {
-            budget.take_echo(now, (topology.parts[part].id, seat), echo);
-        }
+        let budget = paths.budgets.entry(id.store).or_default();
         let cx = &mut context(now, &self.signed, &mut asked.links, budget);
         chore.job.iter_mut().for_each(|job| job.take_reply(seat, reply, cx));
         match reply {
@@ -506,6 +520,10 @@ impl OpenSweep {
             }
             FromAgent::Collected { receipts, .. } if asked.method == Method::OverLan => {
                 self.take_direct_receipts(now, part, receipts, fleet)
+            }
+            FromAgent::Short { .. } => {
+                asked.note_running(now, Seats::only(seat));
+                None
             }
             &FromAgent::Witness { query: index, seal, signature, .. } => {
                 let query = self
@@ -538,11 +556,7 @@ impl OpenSweep {
         let Some(mut new) = Opened::new(&self.receipts, &self.signed, (part, heard), aggregate)
         else {
             asked.method = Method::Singly;
-            if !(aggregate.seats() - heard - asked.garbled).is_empty() {
-                asked.garbled |= aggregate.seats();
-                asked.heard_at = now + TUNING.wary_patience;
-                asked.receipts.order_at = asked.receipts.order_at.min(now + TUNING.shortest_pause);
-            }
+            asked.note_running(now, aggregate.seats() - heard);
             return None;
         };
         if (asked.receipts.seats - heard).len() > TUNING.few_hosts {
@@ -623,11 +637,14 @@ impl OpenSweep {
     }
 }
 
-/// Until hosts have said how far away they are, the `flow`'s round trip stands in. It does not bound what
-/// they say, since this path may be the longer one.
+/// What the hosts have said in their knocks. That is minutes old, and too long if they started in a crowd,
+/// so it is cut once both the `flow` and several hosts' replies on this path have been quicker. The flow
+/// alone does not do, since this path may be the longer one. It stands in until hosts have knocked.
 fn round_trip((part, flow): (usize, &Flow), topology: &Topology, paths: &Paths) -> Duration {
-    let measured = paths.round_trip(topology.agents(part, topology.parts[part].seats));
-    measured.unwrap_or(flow.outlook.trip).min(TUNING.longest_trip)
+    let said = paths.round_trip(topology.agents(part, topology.parts[part].seats));
+    let timed = paths.budgets.get(&flow.outlook.store).and_then(|it| it.estimate.agreed_trip());
+    let longest = timed.unwrap_or(Duration::MAX).max(flow.outlook.trip).min(TUNING.longest_trip);
+    said.unwrap_or(flow.outlook.trip).min(longest)
 }
 
 /// The querier reads the hosts' replies itself, so its jobs sign no reports.

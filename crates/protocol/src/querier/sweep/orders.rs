@@ -99,6 +99,11 @@ impl OpenSweep {
             self.terms.patience.min(TUNING.wary_patience) / 4
         };
         let has_room = self.survey.affords_every_route(false);
+        // The other relays are no help with lateness that the whole fleet shares.
+        let hedge_at = flow.due_at() + self.lag.of_most();
+        if flow.phase == Phase::Primary && (flow.due_at()..hedge_at).contains(&now) {
+            return Some(hedge_at);
+        }
         Some(match flow.phase {
             // More relays would only lengthen the queue of a primary that is still working through many
             // hosts. One that merely trickles gets that benefit of the doubt for a limited time.

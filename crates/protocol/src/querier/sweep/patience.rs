@@ -27,7 +27,11 @@ pub struct Terms {
 pub struct UsualWait {
     pub tolerated: usize,
     pub median_trip: Duration,
+    /// How late its typical receipt has been. No part is taken to be later than that for a fault of its own.
+    pub lag: Duration,
     pub heard: usize,
+    /// Whether a host may have to ask for the sweep's pages before it can reply.
+    pub is_paged: bool,
 }
 
 impl UsualWait {
@@ -38,7 +42,8 @@ impl UsualWait {
         let mut until = Time::default();
         let mut allow = |time| until = until.max(time);
         let silent_for = |it: Duration| {
-            (flow.news_at + it).min(terms.last_moment.max(flow.due_at() + it.min(LONGEST_OUTAGE)))
+            let due_at = flow.due_at() + self.lag;
+            (flow.news_at.max(due_at) + it).min(terms.last_moment.max(due_at + it.min(LONGEST_OUTAGE)))
         };
 
         if !(flow.absent & missing).is_empty() {
@@ -76,7 +81,8 @@ impl UsualWait {
     fn tried_at(&self, flow: &Flow, last_moment: Time) -> Time {
         // A part that was late may be behind a queue, which its repeats meet too.
         let queue = flow.sample.unwrap_or_default().saturating_sub(flow.outlook.trip) / 2;
-        let trip = flow.outlook.trip.max(self.median_trip) + queue + TUNING.shortest_pause;
+        let trips = 1 + u32::from(self.is_paged);
+        let trip = trips * flow.outlook.trip.max(self.median_trip) + queue + TUNING.shortest_pause;
         match flow.phase {
             Phase::Stragglers { since, shared_since } => {
                 (since + trip).min(last_moment).max(shared_since + trip + TUNING.shortest_pause)
@@ -146,9 +152,13 @@ mod tests {
     }
 
     fn waits_until(flow: &Flow) -> Time {
+        waits_in_a_late_fleet(flow, Duration::ZERO)
+    }
+
+    fn waits_in_a_late_fleet(flow: &Flow, lag: Duration) -> Time {
         let terms =
             Terms { patience: TUNING.short_patience, last_moment: at(3000), deadline: at(4300) };
-        let rule = UsualWait { tolerated: 8000, median_trip: TRIP, heard: 400_000 };
+        let rule = UsualWait { tolerated: 8000, median_trip: TRIP, lag, heard: 400_000, is_paged: false };
         rule.of(flow, flow.expected | flow.absent, terms).0
     }
 
@@ -162,6 +172,12 @@ mod tests {
         }
         flow.hear(at(200), seats(99..100));
         assert!(waits_until(&flow) <= at(200));
+    }
+
+    #[test]
+    fn a_silent_part_gets_all_its_time_on_top_of_the_whole_fleets_lateness() {
+        let flow = flow(Seats::default());
+        assert_eq!(waits_in_a_late_fleet(&flow, Duration::from_millis(900)), at(2500));
     }
 
     #[test]
