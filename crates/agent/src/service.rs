@@ -129,7 +129,7 @@ fn answer_as(
     let mut findings = FindingsReporter::new(waker.clone());
     let mut why = WhyReporter::new(waker.clone());
     let mut hunts = HuntAnswerer::new(key.clone(), waker.clone());
-    let record = tallyproof_facts::record(&facts);
+    let record = tallyproof_facts::record(&facts, watcher.libraries());
     let as_host = |all| Host::from_facts(&host, &store, &region, all).with_record(record.clone());
     let new_facts = || watcher.changed().map(as_host).map(Arc::new);
     let refresh = |agent: &mut Agent| {

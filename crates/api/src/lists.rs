@@ -104,6 +104,9 @@ pub struct PublishedList {
     pub bytes: u64,
     /// Of a list of hashes, how many are not a SHA-256.
     pub other_hashes: u64,
+    /// Of a list of packages, the facts in which they can be.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub looked_for_in: Vec<String>,
     /// The token or person that published this version.
     pub publisher: String,
     #[schema(value_type = String, format = DateTime)]
@@ -153,13 +156,18 @@ pub struct AllLists {
 
 impl From<PublishedList> for ShownList {
     fn from(list: PublishedList) -> Self {
-        let start = match list.kind {
-            ListKind::Addresses => Some("seen.connections.exists(c, c.remote_address"),
-            ListKind::Domains => Some("seen.domains.exists(d, d.name"),
-            ListKind::Hashes => Some("seen.processes.exists(p, p.sha256"),
-            ListKind::Text => None,
+        let starts = match list.kind {
+            ListKind::Addresses => vec!["seen.connections.exists(c, c.remote_address".into()],
+            ListKind::Domains => vec!["seen.domains.exists(d, d.name".into()],
+            ListKind::Hashes => vec!["seen.processes.exists(p, p.sha256".into()],
+            ListKind::Text => Vec::new(),
+            ListKind::Packages => {
+                list.looked_for_in.iter().map(|it| format!("{it}.exists(p, p")).collect()
+            }
         };
-        let expression = start.map(|it| format!("{it} in {})", written_name(&list.name)));
+        let tests =
+            starts.iter().map(|it: &String| format!("{it} in {})", written_name(&list.name)));
+        let expression = tests.reduce(|all, test| format!("{all} || {test}"));
         Self { list, expression, entries: None }
     }
 }
@@ -180,6 +188,7 @@ pub fn contents(kind: ListKind, size: u64) -> String {
         ListKind::Domains => ["domain", "domains"],
         ListKind::Hashes => ["hash", "hashes"],
         ListKind::Text => ["text", "texts"],
+        ListKind::Packages => ["package entry", "package entries"],
     };
     format!("{} {}", number(size), nouns[usize::from(size != 1)])
 }

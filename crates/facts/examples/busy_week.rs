@@ -26,7 +26,7 @@ fn main() -> Result<()> {
     let peers = arguments.next().map_or(Ok(150_000), |it| it.parse())?;
     std::fs::create_dir(&dir)?;
     let mut logs = live_a_week(&dir, peers)?;
-    let record = record(&Config { history: dir, ..Config::default() });
+    let record = record(&Config { history: dir, ..Config::default() }, None);
     let host = Host::new("h", "s", "r", <_>::default()).with_record(record);
     for (kind, expression) in [
         (ListKind::Addresses, "seen.connections.exists(c, c.remote_address in lists.l)"),

@@ -11,6 +11,7 @@ use std::time::Duration;
 pub const DROPPED_S: u32 = 10;
 pub const SIGNATURES_S: u32 = 3600;
 pub const INDICATORS_S: u32 = 3600;
+pub const LIBRARIES_S: u32 = 3600;
 pub const OSQUERY_S: u32 = 2 * 3600 + 60;
 
 /// A reading may use a list of processes that another began this much earlier. It is part of [`MARGIN`].
@@ -41,6 +42,8 @@ pub fn bound_s(fact: &str) -> u32 {
         "arch" | "hostname" | "booted_at" => 120,
         "signatures" | "signature_files" | "signature_sources" => SIGNATURES_S,
         "indicators" | "indicator_scans" => INDICATORS_S,
+        "libraries" | "library_scan" => LIBRARIES_S,
+        "system_packages" => 120,
         "osquery" | "fact_gaps" => OSQUERY_S,
         _ => DROPPED_S,
     }

@@ -7,7 +7,9 @@
 mod age;
 mod config;
 pub mod hasher;
+mod libraries;
 mod merge;
+mod patient;
 mod platform;
 mod program_hashes;
 mod scans;
@@ -23,6 +25,7 @@ use tallyproof_question::Fact;
 
 pub use age::max_age_s;
 pub use config::{Config, OsqueryConfig, SuricataConfig, YaraConfig};
+pub use libraries::{LIBRARY_SCAN, Libraries};
 #[cfg(target_os = "linux")]
 pub use platform::ProcessName;
 pub use scans::Scans;
@@ -33,7 +36,7 @@ pub use watch::{Watcher, watch};
 pub type Facts = BTreeMap<String, Fact>;
 
 /// The facts that an agent gathers by itself, and what each holds.
-pub const KNOWN: [(&str, &str); 29] = [
+pub const KNOWN: [(&str, &str); 32] = [
     ("os", "the operating system: os.id, os.version, os.name"),
     ("kernel", "the running kernel's release"),
     ("kernel_upstream", "the upstream release that it was built from, such as 6.1.76"),
@@ -47,6 +50,15 @@ pub const KNOWN: [(&str, &str); 29] = [
     ("newer_source_packages", "sources installed in several versions, from name to the newer ones"),
     ("package_manager", "what installed most packages: dpkg, rpm, apk, opkg, snap or windows"),
     ("other_packages", "the packages of any other manager, each with name, version and manager"),
+    (
+        "system_packages",
+        "packages and sources, each with name, version and its release as ecosystem",
+    ),
+    ("libraries", "Maven, npm, PyPI and Go libraries, each with ecosystem, name, version and path"),
+    (
+        "library_scan",
+        "the scan for libraries: its state, the reason for any gap, and what it covers",
+    ),
     ("processes", "running processes, each with pid, parent, uid, name, command, path and sha256"),
     ("ports", "TCP ports that are listening"),
     ("listeners", "listening sockets, each with protocol, address and port"),

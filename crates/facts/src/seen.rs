@@ -3,39 +3,41 @@
 
 use std::fmt::from_fn;
 use std::path::PathBuf;
-use std::sync::mpsc::{self, Receiver, TryRecvError};
-use std::sync::{Arc, Mutex};
-use std::time::Duration;
-use std::{fs, io, thread};
+use std::sync::Arc;
+use std::{fs, io};
 
 use jiff::Timestamp;
 use serde_json::Value;
 use tallyproof_history::{Cause, Direction, Gap, Kind, Moment, Reading, Sighting, Tally};
 use tallyproof_question::{Cell, Covered, Record, Rows};
 
-use crate::Config;
-
-/// A disk that hangs fails questions about `seen`, and holds up the others for this long, once.
-const LONGEST_READ: Duration = Duration::from_millis(1500);
+use crate::patient::Patient;
+use crate::{Config, Libraries};
 
 /// What to give [`Host::with_record`](tallyproof_question::Host::with_record).
-pub fn record(config: &Config) -> Arc<dyn Record> {
+pub fn record(config: &Config, libraries: Option<Arc<Libraries>>) -> Arc<dyn Record> {
     // Earlier releases kept there the boots that the recorder had missed.
     _ = config.data_dir.as_ref().map(|it| fs::remove_file(it.join("boots.json")));
-    Arc::new(Recorded { directory: config.history.clone(), overdue: Mutex::default() })
+    Arc::new(Recorded { directory: config.history.clone(), disk: Patient::default(), libraries })
 }
 
 struct Recorded {
     directory: PathBuf,
-    overdue: Mutex<Option<Receiver<io::Result<Reading>>>>,
+    disk: Patient<Reading>,
+    libraries: Option<Arc<Libraries>>,
 }
 
 impl Record for Recorded {
+    fn libraries(&self, rows: Option<&mut Rows<'_>>) -> Covered {
+        self.libraries.as_ref().map_or(Covered::Nothing, |it| it.read(rows))
+    }
+
     fn read(&self, list: &str, since_s: Option<u32>, rows: &mut Rows<'_>) -> Covered {
         let kind = Kind::ALL.into_iter().find(|it| it.name() == list);
         let mut visit = |kind| {
-            let now = Moment::now()?;
-            Ok(self.take(kind)?.visit(since_s, now, |it, tally| push(it, tally, rows)))
+            let (now, directory) = (Moment::now()?, self.directory.clone());
+            let reading = self.disk.wait_for(move || Reading::take(&directory, kind))?;
+            Ok(reading.visit(since_s, now, |it, tally| push(it, tally, rows)))
         };
         match kind.ok_or(io::ErrorKind::NotFound.into()).and_then(&mut visit) {
             Ok(None) => Covered::All,
@@ -50,23 +52,6 @@ impl Record for Recorded {
             }
             Err(error) => Covered::Part(format!("the record cannot be read: {error}")),
         }
-    }
-}
-
-impl Recorded {
-    fn take(&self, kind: Kind) -> io::Result<Reading> {
-        let mut overdue = self.overdue.lock().expect("nothing here panics");
-        overdue.take_if(|it| !matches!(it.try_recv(), Err(TryRecvError::Empty)));
-        if overdue.is_none() {
-            let ((sender, receiver), directory) = (mpsc::sync_channel(1), self.directory.clone());
-            thread::Builder::new()
-                .spawn(move || _ = sender.send(Reading::take(&directory, kind)))?;
-            match receiver.recv_timeout(LONGEST_READ) {
-                Ok(reading) => return reading,
-                Err(_) => *overdue = Some(receiver),
-            }
-        }
-        Err(io::ErrorKind::TimedOut.into())
     }
 }
 

@@ -4,6 +4,7 @@
 //! resumes from suspend, a waiting question could be evaluated before any timer fires.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread;
@@ -11,11 +12,12 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tallyproof_indicators::Finding;
+use tallyproof_question::{LIBRARIES, SYSTEM_PACKAGES};
 
 use crate::merge::{Part, merge};
 use crate::platform::since_boot;
 use crate::sources::{self, Source, yara};
-use crate::{Config, Facts, KNOWN, Scans, scans};
+use crate::{Config, Facts, KNOWN, LIBRARY_SCAN, Libraries, Scans, scans};
 
 /// How long [`watch`] waits for first readings. It is enough for every source but a scan, so that a
 /// new agent does not fail every question.
@@ -34,6 +36,7 @@ const UNPOISONED: &str = "nothing panics while holding the facts";
 pub struct Watcher {
     shared: Arc<Shared>,
     scans: Option<Arc<Scans>>,
+    libraries: Option<Arc<Libraries>>,
     /// A message has a source read again, and dropping its sender stops it.
     wakers: Vec<SyncSender<()>>,
 }
@@ -61,7 +64,13 @@ struct Latest {
 /// Starts reading every source, and waits a moment for the first readings.
 pub fn watch(config: &Config, scans: Option<Arc<Scans>>) -> Result<Watcher> {
     config.check()?;
-    Ok(Watcher { scans, ..watch_sources(sources::configured(config), GRACE, since_boot)? })
+    let watch = |it: &PathBuf| Libraries::watch(config, it.join(LIBRARIES)).map(Arc::new);
+    let libraries = config.data_dir.as_ref().map(watch).transpose()?;
+    Ok(Watcher {
+        scans,
+        libraries,
+        ..watch_sources(sources::configured(config), GRACE, since_boot)?
+    })
 }
 
 impl Watcher {
@@ -71,11 +80,14 @@ impl Watcher {
         let (mut latest, now) = (self.shared.latest(), (self.shared.clock)());
         latest.drop_stale(now);
         latest.has_changed |= self.scans.as_ref().is_some_and(|scans| scans.take_change(now));
+        latest.has_changed |= self.libraries.as_ref().is_some_and(|it| it.take_change());
         std::mem::take(&mut latest.has_changed).then(|| {
             let mut facts = merge(&latest.parts);
             // Only the scanner may supply these facts, so that a file in the drop directory cannot
             // declare the host clean.
-            facts.retain(|name, _| !scans::NAMES.contains(&name.as_str()));
+            let scanned = [scans::NAMES, &[LIBRARIES, LIBRARY_SCAN]].concat();
+            facts.retain(|name, _| !scanned.contains(&name.as_str()));
+            facts.extend(self.libraries.iter().map(|it| (LIBRARY_SCAN.into(), it.scan().into())));
             facts.extend(self.scans.iter().flat_map(|scans| scans.facts()));
             facts
         })
@@ -90,6 +102,10 @@ impl Watcher {
             let mut owners = owners.peekable();
             if scans::NAMES.contains(&name) {
                 return Some("its scans are turned off, or it has yet to fetch their list".into());
+            } else if let Some(libraries) = self.libraries.as_ref().filter(|_| name == LIBRARIES) {
+                return libraries.problem();
+            } else if name == SYSTEM_PACKAGES {
+                return Some("it lacks `packages` or `os`".into());
             } else if name == tallyproof_question::SEEN {
                 return Some("`tallyproof-recorder`, which needs Linux, has not run there".into());
             } else if owners.peek().is_none() {
@@ -109,6 +125,11 @@ impl Watcher {
     /// Whether a reading of this fact is still to come, as after a start or a suspend, or anything has
     /// been read since [`Self::changed`]. A source that has failed has been read.
     pub fn is_awaiting(&self, fact: &str) -> bool {
+        if fact == LIBRARIES {
+            return self.libraries.as_ref().is_some_and(|it| it.is_pending());
+        } else if fact == SYSTEM_PACKAGES {
+            return self.is_awaiting("packages") || self.is_awaiting("os");
+        }
         let latest = self.shared.latest();
         let is_owned = latest.parts.iter().any(|it| it.owns.contains(&fact));
         let gives = |it: &Part| if is_owned { it.owns.contains(&fact) } else { it.owns.is_empty() };
@@ -123,6 +144,12 @@ impl Watcher {
         latest.asked_at = Some((self.shared.clock)());
         latest.own_rules().and_then(|source| self.wakers[source].try_send(()).ok());
         self.scans.iter().for_each(|scans| scans.scan_again());
+        self.libraries.iter().for_each(|it| it.scan_again());
+    }
+
+    /// What to give [`record`](crate::record).
+    pub fn libraries(&self) -> Option<Arc<Libraries>> {
+        self.libraries.clone()
     }
 
     /// Whether any scan that [`Self::scan_again`] asked for has yet to end.
@@ -162,7 +189,7 @@ fn watch_sources(
     }
     let is_waiting = |latest: &mut Latest| latest.stale_at.contains(&None);
     drop(shared.has_read.wait_timeout_while(shared.latest(), MAX_FIRST_WAIT, is_waiting));
-    Ok(Watcher { shared, scans: None, wakers })
+    Ok(Watcher { shared, scans: None, libraries: None, wakers })
 }
 
 impl Shared {

@@ -90,28 +90,40 @@ impl Limits {
 
     /// Where this host looks for the indicator, and so what its `clean` covers.
     pub fn covers(&self, definition: &Definition) -> String {
-        let under = |paths: &[PathBuf]| {
-            format!(
-                "under {}",
-                Vec::from_iter(paths.iter().map(|it| it.to_string_lossy())).join(", ")
-            )
-        };
-        let hashed = match self.hash_scope() {
-            HashScope::EveryLocalDisk => platform::EVERY_LOCAL_DISK.into(),
-            HashScope::Under(paths) => under(paths),
-        };
-        let has_programs = cfg!(target_os = "linux") && definition.reads_contents();
-        let parts = [
-            (!definition.hashes.is_empty()).then(|| format!("hashes {hashed}")),
+        let places = [
+            (!definition.hashes.is_empty()).then(|| format!("hashes {}", self.hashed())),
             definition.has_rules().then(|| format!("rules {}", under(&self.paths))),
             (!definition.paths.is_empty()).then(|| format!("paths {}", under(&self.name_paths))),
+        ];
+        self.less_what_is_left_out(places.into_iter().flatten(), definition.reads_contents())
+    }
+
+    /// Where this host looks for libraries.
+    pub fn covers_for_libraries(&self) -> String {
+        self.less_what_is_left_out([self.hashed()].into_iter(), true)
+    }
+
+    fn hashed(&self) -> String {
+        match self.hash_scope() {
+            HashScope::EveryLocalDisk => platform::EVERY_LOCAL_DISK.into(),
+            HashScope::Under(paths) => under(paths),
+        }
+    }
+
+    fn less_what_is_left_out(&self, places: impl Iterator<Item = String>, reads: bool) -> String {
+        let has_programs = cfg!(target_os = "linux") && reads;
+        let left_out = [
             (has_programs && !self.running_programs).then(|| "no running programs".into()),
             (!self.exclude.is_empty()).then(|| format!("not {}", self.exclude.join(", "))),
         ];
-        let mut text = Vec::from_iter(parts.into_iter().flatten()).join("; ");
+        let mut text = Vec::from_iter(places.chain(left_out.into_iter().flatten())).join("; ");
         if text.len() > MAX_COVERS_BYTES {
             text.replace_range(text.floor_char_boundary(MAX_COVERS_BYTES).., "…");
         }
         text
     }
+}
+
+fn under(paths: &[PathBuf]) -> String {
+    format!("under {}", Vec::from_iter(paths.iter().map(|it| it.to_string_lossy())).join(", "))
 }

@@ -21,13 +21,14 @@ fn entry(kind: ListKind, n: u64) -> String {
         ListKind::Addresses => Ipv4Addr::from(a as u32).to_string(),
         ListKind::Domains => format!("{:x}.{}", a >> 16, ["com", "net", "top"][b as usize % 3]),
         ListKind::Hashes => format!("{a:016x}{b:016x}{c:016x}{d:016x}"),
-        ListKind::Text => format!("tool-{:x}", a >> 24),
+        ListKind::Text | ListKind::Packages => format!("tool-{:x}", a >> 24),
     }
 }
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let question = Question::compile("size(values.filter(v, v in lists.l)) > 0")?;
-    for (kind, size) in ListKind::ALL.into_iter().flat_map(|it| [(it, 10_000), (it, 200_000)]) {
+    let kinds = ListKind::ALL.into_iter().filter(|it| *it != ListKind::Packages);
+    for (kind, size) in kinds.flat_map(|it| [(it, 10_000), (it, 200_000)]) {
         let (entries, began) = (Vec::from_iter((0..size).map(|n| entry(kind, n))), Instant::now());
         let (bytes, encoding) = (encode(kind, &entries)?.bytes, began.elapsed());
         let lists = [("l", List::open(&bytes).ok_or("a list must open")?)];

@@ -21,6 +21,7 @@
 
 mod cause;
 mod cost;
+mod ecosystem;
 mod error;
 mod evaluate;
 mod example;
@@ -42,6 +43,7 @@ mod marks;
 mod meter;
 mod near_names;
 mod needs;
+mod on_demand;
 mod operators;
 mod packed;
 mod parse;
@@ -61,11 +63,13 @@ mod value;
 mod version;
 
 pub use cause::Cause;
+pub use ecosystem::Ecosystem;
 pub use error::{EvalError, QuestionError};
 pub use fact::{FACT_GAPS, Fact};
 pub use host::Host;
 pub use lint::{Lint, lint, refuse_slips};
 pub use list::Lists;
+pub use on_demand::{DELETED_LIBRARIES, LIBRARIES, SYSTEM_PACKAGES};
 pub use packed::extend::Cell;
 pub use partial::Prospect;
 pub use seen::{Covered, Record, Rows, SEEN, SEEN_LISTS};
@@ -91,6 +95,7 @@ pub struct Question {
     /// In order, each once.
     lists: Vec<String>,
     reads_history: bool,
+    demand: on_demand::Demand,
     /// Only a querier needs these two.
     known_lists: KnownLists,
     shared: std::sync::OnceLock<partial::Shared>,
@@ -108,17 +113,19 @@ impl Question {
         let reads_versions = installed::VERSIONS.iter().any(|it| reads(it[0]));
         let package_names = reads_versions.then(|| source_names::spelled_in(&plan));
         let reads_history = names.iter().any(|it| it == SEEN || it == FACT_GAPS);
-        Ok(Self {
+        let question = Self {
             lists: list::uses::names(&plan),
             plan,
             names,
             reads_versions,
             package_names,
             reads_history,
+            demand: Default::default(),
             known_lists: Vec::new(),
             shared: Default::default(),
             sought: Default::default(),
-        })
+        };
+        Ok(Self { demand: on_demand::Demand::of(&question), ..question })
     }
 
     /// Whether the host matches. The same question and host always give the same result.

@@ -9,6 +9,7 @@ use crate::packed::{Edits, PackedMap};
 use crate::spelling::could_be_a_domain;
 use crate::value::{List, Map, Value};
 use crate::version::{Product, Rules, Scheme};
+use crate::{Ecosystem, LIBRARIES, SYSTEM_PACKAGES};
 
 /// What Linux keeps of a process's name.
 pub const KEPT_NAME_BYTES: usize = 15;
@@ -29,7 +30,8 @@ const DOMAIN_WORDS: [&str; 11] = [
 /// These leave it to the words before them to say what a text is.
 const PLAIN_WORDS: [&str; 4] = ["name", "names", "query", "queries"];
 /// The agent's long facts, which have none.
-const WITHOUT_DOMAINS: [&str; 8] = [
+const WITHOUT_DOMAINS: [&str; 9] = [
+    LIBRARIES,
     "processes",
     "sockets",
     "connections",
@@ -52,10 +54,12 @@ pub enum Mark {
     AnyCase,
     /// `os.id`, which people know by other names too.
     System,
+    /// A name that has the spellings of one from this ecosystem.
+    Library(Ecosystem),
 }
 
 impl Mark {
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 18] = [
         Self::Version(Rules::of(Scheme::Dpkg)),
         Self::Version(Rules::of(Scheme::Rpm)),
         Self::Version(Rules::of(Scheme::Apk)),
@@ -66,6 +70,14 @@ impl Mark {
         Self::Program,
         Self::AnyCase,
         Self::System,
+        Self::Library(Ecosystem::Maven),
+        Self::Library(Ecosystem::Npm),
+        Self::Library(Ecosystem::PyPI),
+        Self::Library(Ecosystem::Go),
+        Self::Version(Rules::of(Scheme::Library(Ecosystem::Maven))),
+        Self::Version(Rules::of(Scheme::Library(Ecosystem::Npm))),
+        Self::Version(Rules::of(Scheme::Library(Ecosystem::PyPI))),
+        Self::Version(Rules::of(Scheme::Library(Ecosystem::Go))),
     ];
 }
 
@@ -109,6 +121,10 @@ pub fn mark(packed: &mut [u8]) {
     edits.mark(member(facts, "kernel_upstream"), Mark::Version(Rules::of(Scheme::Plain)));
     mark_by_names(facts, Named::Otherwise, &mut edits);
     mark_packages(facts, &mut edits);
+    mark_libraries(facts, &mut edits);
+    // The kernel too takes `-` and `_` for the same.
+    let module = Mark::Library(Ecosystem::PyPI);
+    items(member(facts, "kernel_modules")).for_each(|it| edits.mark(Some(it), module));
     mark_processes(member(facts, "processes"), is_windows, &mut edits);
     mark_processes(member(facts, "sockets"), is_windows, &mut edits);
     mark_processes(member(facts, "local_sockets"), is_windows, &mut edits);
@@ -150,6 +166,36 @@ pub fn mark_seen(packed: &mut [u8]) {
     edits.apply(packed);
 }
 
+/// Marks what has been put together for one question, among facts whose others are marked already.
+pub fn mark_demanded(packed: &mut [u8]) {
+    let mut edits = Edits::of(packed);
+    let facts = Value::Map(Map::Packed(PackedMap::new(packed)));
+    let is_windows = member(facts, "os").and_then(|os| text(os, "id")) == Some("windows");
+    mark_processes(member(facts, "processes"), is_windows, &mut edits);
+    mark_libraries(facts, &mut edits);
+    for package in items(member(facts, SYSTEM_PACKAGES)) {
+        let mark = installed_by(text(package, "manager"), text(package, "name"));
+        edits.mark(member(package, "version"), mark);
+        edits.mark(member(package, "name"), Mark::AnyCase);
+    }
+    edits.apply(packed);
+}
+
+fn mark_libraries(facts: Value<'_>, edits: &mut Edits) {
+    for library in items(member(facts, LIBRARIES)) {
+        if let Some(ecosystem) = text(library, "ecosystem").and_then(Ecosystem::named) {
+            let rules = Rules::of(Scheme::Library(ecosystem));
+            edits.mark(member(library, "version"), Mark::Version(rules));
+            edits.mark(member(library, "name"), Mark::Library(ecosystem));
+        }
+    }
+}
+
+fn installed_by(manager: Option<&str>, name: Option<&str>) -> Mark {
+    let scheme = Scheme::of_manager(manager.unwrap_or_default());
+    Mark::Version(Rules { scheme, product: Product::of_package(name.unwrap_or_default()) })
+}
+
 /// `Bad.zip` could be a file's name, so only the name of its fact shows that case does not matter.
 /// Likewise, a record's `name` shows whose numbering its `version` has.
 fn mark_by_names(value: Value<'_>, named: Named, edits: &mut Edits) {
@@ -187,20 +233,18 @@ fn mark_processes(list: Option<Value<'_>>, is_windows: bool, edits: &mut Edits) 
     for process in items(list) {
         let is_cut = matches!(member(process, "name_is_cut"), Some(Value::Bool(true)));
         mark_process(process, is_windows, is_cut, edits);
+        let is_cut = matches!(member(process, "parent_name_is_cut"), Some(Value::Bool(true)));
+        mark_name(member(process, "parent_name"), is_windows, is_cut, edits);
     }
 }
 
 fn mark_packages(facts: Value<'_>, edits: &mut Edits) {
-    let by = |manager: Option<&str>, name: Option<&str>| {
-        let scheme = Scheme::of_manager(manager.unwrap_or_default());
-        Mark::Version(Rules { scheme, product: Product::of_package(name.unwrap_or_default()) })
-    };
     let maps = VERSIONS.map(|names| names.map(|it| member(facts, it)));
     let usual = text(facts, "package_manager");
     for &all in maps.as_flattened() {
         let Some(Value::Map(Map::Packed(all))) = all else { continue };
         for (name, versions) in (0..all.len()).map(|index| all.entry(index)) {
-            let mark = by(usual, str::from_utf8(name).ok());
+            let mark = installed_by(usual, str::from_utf8(name).ok());
             items(Some(versions)).chain([versions]).for_each(|it| edits.mark(Some(it), mark));
         }
     }
@@ -210,19 +254,22 @@ fn mark_packages(facts: Value<'_>, edits: &mut Edits) {
         for [oldest, newer] in maps {
             let version =
                 of(oldest).into_iter().chain(items(of(newer))).find(|it| it.text() == wanted);
-            edits.mark(version, by(text(package, "manager"), text(package, "name")));
+            edits.mark(version, installed_by(text(package, "manager"), text(package, "name")));
         }
     }
     maps.into_iter().flatten().for_each(|map| edits.ignore_case_of_keys(map));
 }
 
 fn mark_process(process: Value<'_>, is_windows: bool, is_cut: bool, edits: &mut Edits) {
-    let name = member(process, "name");
+    mark_name(member(process, "name"), is_windows, is_cut, edits);
+    for key in ["command", "cmdline"].into_iter().filter(|_| is_windows) {
+        edits.mark(member(process, key), Mark::AnyCase);
+    }
+}
+
+fn mark_name(name: Option<Value<'_>>, is_windows: bool, is_cut: bool, edits: &mut Edits) {
     if is_windows {
         edits.mark(name, Mark::Program);
-        for key in ["command", "cmdline"] {
-            edits.mark(member(process, key), Mark::AnyCase);
-        }
     } else if is_cut {
         edits.mark(name, Mark::CutName);
     } else if name.and_then(Value::text).is_some_and(|it| it.len() > KEPT_NAME_BYTES) {
@@ -230,17 +277,17 @@ fn mark_process(process: Value<'_>, is_windows: bool, is_cut: bool, edits: &mut 
     }
 }
 
-fn member<'a>(map: Value<'a>, key: &str) -> Option<Value<'a>> {
+pub fn member<'a>(map: Value<'a>, key: &str) -> Option<Value<'a>> {
     let Value::Map(Map::Packed(map)) = map else { return None };
     map.get(key.as_bytes())
 }
 
-fn text<'a>(map: Value<'a>, key: &str) -> Option<&'a str> {
+pub fn text<'a>(map: Value<'a>, key: &str) -> Option<&'a str> {
     str::from_utf8(member(map, key)?.text()?).ok()
 }
 
 /// A list's items, or a map's values.
-fn items(all: Option<Value<'_>>) -> impl Iterator<Item = Value<'_>> {
+pub fn items(all: Option<Value<'_>>) -> impl Iterator<Item = Value<'_>> {
     let (list, map) = match all {
         Some(Value::List(list)) => (list, Map::Built(&[])),
         Some(Value::Map(map)) => (List::Built(&[]), map),

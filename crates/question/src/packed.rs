@@ -266,7 +266,7 @@ pub fn unpack(packed: &[u8]) -> Json {
     to_json(read_value(packed))
 }
 
-fn to_json(value: Value<'_>) -> Json {
+pub fn to_json(value: Value<'_>) -> Json {
     match value {
         Value::Bool(truth) => truth.into(),
         Value::Int(int) => int.into(),

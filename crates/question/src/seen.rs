@@ -9,6 +9,7 @@ use std::borrow::Cow;
 use serde_json::{Map as JsonMap, Value as Json};
 use smallvec::SmallVec;
 
+use crate::on_demand::Demand;
 use crate::operators::Operator;
 use crate::packed::extend::{Cell, Extended, ListWriter, write_map};
 use crate::plan::Node;
@@ -23,13 +24,21 @@ pub const SEEN_LISTS: [&str; 3] = ["connections", "domains", "processes"];
 /// What does not fit in this is a gap.
 const MAX_PACKED_BYTES: usize = 48 << 20;
 const SMALL_BYTES: usize = 512 << 10;
-const TOO_LARGE: &str = "the period holds too much: ask about a shorter one, or fewer members";
+const TOO_LARGE: &str = "the list holds too much: ask about a shorter period, or fewer members";
 
-/// Where a host's `seen` comes from.
+/// Where a host has the facts that it does not keep in memory.
 pub trait Record: Send + Sync {
     /// Gives `rows` the entries of one of [`SEEN_LISTS`] that were seen in the last `since_s`, or
     /// else all that it has.
     fn read(&self, list: &str, since_s: Option<u32>, rows: &mut Rows<'_>) -> Covered;
+
+    /// Gives `rows` the host's libraries. Without `rows`, only any gap is wanted.
+    fn libraries(&self, _rows: Option<&mut Rows<'_>>) -> Covered {
+        Covered::Nothing
+    }
+
+    /// Adds that member to each of `processes` for which it can be read.
+    fn add_deleted_libraries(&self, _processes: &mut [Json]) {}
 }
 
 /// How much of a period a record covers.
@@ -54,6 +63,21 @@ pub struct Rows<'a> {
 }
 
 impl Rows<'_> {
+    /// Writes to `out` a list of this shape, with what `read` gives.
+    pub(crate) fn fill(
+        out: Option<&mut Vec<u8>>,
+        list: Shape,
+        is_needed: &dyn Fn(&str) -> bool,
+        read: impl FnOnce(&mut Rows<'_>) -> Covered,
+    ) -> Covered {
+        let shape = if let Shape::List(&entry) = list { entry } else { Shape::Any };
+        let mut rows = Rows { list: out.map(ListWriter::new), is_needed, needed: vec![], shape };
+        let covered = read(&mut rows);
+        let is_cut = rows.list.as_ref().is_some_and(|it| it.bytes() > MAX_PACKED_BYTES);
+        rows.list.into_iter().for_each(ListWriter::finish);
+        if is_cut && covered == Covered::All { Covered::Part(TOO_LARGE.into()) } else { covered }
+    }
+
     /// Every entry of a list must name the same members, in alphabetical order.
     pub fn push(&mut self, members: &[(&str, Option<Cell<'_>>)]) {
         if self.needed.is_empty() {
@@ -105,9 +129,13 @@ impl Question {
     /// No other question may be evaluated on the result.
     #[inline]
     pub fn during<'a>(&self, host: &'a Host, since_s: Option<u32>) -> Cow<'a, Host> {
-        match self.reads_history.then(|| host.record()).flatten() {
+        let seen = match self.reads_history.then(|| host.record()).flatten() {
             Some(record) => Cow::Owned(self.with_seen(host, record, since_s)),
             None => Cow::Borrowed(host),
+        };
+        match self.demand == Demand::default() {
+            true => seen,
+            false => Cow::Owned(self.with_demanded(&seen, host.record())),
         }
     }
 
@@ -117,28 +145,22 @@ impl Question {
         let is_read = |list: &str| keys.as_ref().is_none_or(|keys| keys.contains(&list));
         let mut has_record = None;
         let write = |name: &str, out: &mut Vec<u8>| {
-            let is_needed = &|member: &str| {
-                self.reads(&format!("{SEEN}.{name}.{member}")) || may_notice(&self.plan, member)
-            };
-            let mut list = Some(ListWriter::new(out));
-            let shape = match shapes::of(SEEN).member(name) {
-                Some(Shape::List(&entry)) => entry,
-                _ => Shape::Any,
-            };
-            let mut rows =
-                Rows { list: list.take_if(|_| is_read(name)), is_needed, needed: vec![], shape };
+            let is_needed = &|member: &str| self.needs_member(&format!("{SEEN}.{name}"), member);
+            if !is_read(name) {
+                ListWriter::new(out).finish();
+            }
             if is_read(name) || reads_gaps {
-                let covered = record.read(name, since_s, &mut rows);
+                let shape = shapes::of(SEEN).member(name).unwrap_or(Shape::Any);
+                let read = |rows: &mut Rows<'_>| record.read(name, since_s, rows);
+                let covered = Rows::fill(is_read(name).then_some(out), shape, is_needed, read);
                 has_record = has_record.max(Some(covered != Covered::Nothing));
-                let is_cut = rows.list.as_ref().is_some_and(|it| it.bytes() > MAX_PACKED_BYTES);
                 let reason = match covered {
-                    Covered::All => is_cut.then(|| TOO_LARGE.into()),
+                    Covered::All => None,
                     Covered::Part(reason) => Some(reason),
                     Covered::Nothing => Some(format!("it keeps no record of {name}")),
                 };
                 gaps.extend(reason.map(|it| (format!("{SEEN}.{name}"), it.into())));
             }
-            list.into_iter().chain(rows.list).for_each(ListWriter::finish);
         };
         let out = facts.insert(SEEN);
         let start = out.len();
@@ -157,7 +179,7 @@ impl Question {
     }
 }
 
-fn other_gaps(host: &Host) -> JsonMap<String, Json> {
+pub(crate) fn other_gaps(host: &Host) -> JsonMap<String, Json> {
     let Some(Value::Map(Map::Packed(gaps))) = host.facts().get(FACT_GAPS.as_bytes()) else {
         return JsonMap::new();
     };
@@ -167,7 +189,7 @@ fn other_gaps(host: &Host) -> JsonMap<String, Json> {
 }
 
 /// Whether the plan could tell that an entry has this member, without reading it.
-fn may_notice(node: &Node, member: &str) -> bool {
+pub(crate) fn may_notice(node: &Node, member: &str) -> bool {
     let may_be_an_entry =
         |node: &Node| matches!(node, Node::Variable(_) | Node::Operator(Operator::Index, _));
     let notices = match node {

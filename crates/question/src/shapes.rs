@@ -4,6 +4,7 @@
 //! the readers give is held to the same declaration ([`undeclared`]), so the two cannot drift.
 
 use self::Shape::{Any, Bool, Column, List, Map, Number, OneOf, Record, Such, Text};
+use crate::Ecosystem;
 use crate::spelling::{Addresses, Meaning};
 use crate::value::{self, Value};
 
@@ -38,6 +39,10 @@ const ADDRESS: Shape = Such(
 const SHA256: Shape = Such(
     |it| it.is_empty() || matches!(Meaning::of(it), Some(Meaning::Hex(it)) if it.len() == 64),
     "not a SHA-256 of 64 hex digits; to look for an MD5 or a SHA-1, publish it as an indicator",
+);
+const FINGERPRINT: Shape = Such(
+    |it| it.strip_prefix("SHA256:").is_some_and(|it| it.len() == 43),
+    "not `SHA256:` and 43 characters, as `ssh-keygen -l -f KEY` prints it",
 );
 /// The protocols that reach only the host itself. Nearly every process has such a socket, so in
 /// `sockets` they would drown the rest.
@@ -75,6 +80,11 @@ const PROCESS: Members = &[
     ("path", Text),
     ("deleted", Bool),
     ("sha256", SHA256),
+    ("parent_name", Text),
+    ("parent_name_is_cut", Bool),
+    ("started_at", Text),
+    ("container", Text),
+    ("deleted_libraries", List(&Text)),
 ];
 const LISTENER: Members =
     &[("port", Number), ("address", ADDRESS), ("protocol", OneOf(&["tcp", "udp"]))];
@@ -135,9 +145,21 @@ const AUTOSTART: Members = &[
     ("schedule", Text),
     ("enabled", Bool),
 ];
+const LIBRARY: Members =
+    &[("name", Text), ("version", Text), ("ecosystem", OneOf(&Ecosystem::NAMES)), ("path", Text)];
+const SYSTEM_PACKAGE: Members =
+    &[("name", Text), ("version", Text), ("ecosystem", Text), ("manager", Text)];
+const LIBRARY_SCAN: Members = &[
+    ("state", OneOf(&["pending", "complete", "partial", "failed"])),
+    ("reason", Text),
+    ("covers", Text),
+];
+const SSH_KEY: Members = &[("fingerprint", FINGERPRINT), ("user", Text), ("path", Text)];
 const SEEN_PROCESS: Members = &[
     ("name", Text),
     ("name_is_cut", Bool),
+    ("parent_name", Text),
+    ("parent_name_is_cut", Bool),
     ("uid", Shape::Account),
     ("command", Text),
     ("path", Text),
@@ -185,6 +207,11 @@ pub fn of(name: &str) -> Shape {
         "local_sockets" => List(&Record(LOCAL_SOCKET)),
         "local_users" => List(&Record(USER)),
         "autostarts" => List(&Record(AUTOSTART)),
+        "libraries" => List(&Record(LIBRARY)),
+        "library_scan" => Record(LIBRARY_SCAN),
+        "system_packages" => List(&Record(SYSTEM_PACKAGE)),
+        "ssh_keys" => List(&Record(SSH_KEY)),
+        "preloads" | "kernel_modules" | "sudoers" => List(&Text),
         "seen" => Record(SEEN),
         "osquery" => Map(&List(&Map(&Column))),
         "signature_files" => List(&Record(&[("rule", Text), ("path", Text)])),

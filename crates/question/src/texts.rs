@@ -4,6 +4,7 @@ use std::net::Ipv6Addr;
 
 use memchr::memmem;
 
+use crate::ecosystem::{Ecosystem, folded};
 use crate::error::{Failure, Outcome};
 use crate::marks::{KEPT_NAME_BYTES, Mark};
 use crate::meter::Meter;
@@ -59,7 +60,7 @@ pub fn has<'a>(
 ) -> Outcome<'a, Option<bool>> {
     let (Some(text), Some(wanted)) = (whole.text(), part.text()) else { return Ok(None) };
     let is_found = match (whole, part) {
-        (Marked(_, Mark::Program | Mark::AnyCase | Mark::System), _) => {
+        (Marked(_, Mark::Program | Mark::AnyCase | Mark::System | Mark::Library(_)), _) => {
             find_in_any_case(text, wanted, place, meter)?
         }
         // One search does for both spellings, so that a pass over long commands costs no more.
@@ -156,6 +157,14 @@ fn has_in_other_form(
         }
         (Mark::CutName, Place::Whole | Place::Start) => {
             Ok(cut(part) == text.strip_suffix(HALF_A_LETTER).unwrap_or(text))
+        }
+        (Mark::Library(ecosystem), Place::Whole) => {
+            meter.spend((text.len() + part.len()) / SCANNED_BYTES_PER_STEP)?;
+            let [ours, theirs] = [text, part].map(|it| str::from_utf8(it).unwrap_or_default());
+            Ok(ecosystem.is_same(ours, theirs))
+        }
+        (Mark::Library(Ecosystem::PyPI), _) => {
+            find(text, folded(pay_for_reading(part, meter)?).as_bytes(), place, meter)
         }
         (Mark::AnyCase, Place::Whole) => find_in_any_case(text, part, place, meter),
         (Mark::System, Place::Whole) => Ok(find_in_any_case(text, part, place, meter)?

@@ -17,6 +17,7 @@ pub const GROUPS: [(&str, &[&str]); 5] = [
             "report",
             "verify",
             "monitor",
+            "advisory",
             "list",
             "indicator",
             "follow",

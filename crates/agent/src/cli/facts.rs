@@ -2,6 +2,7 @@
 
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Result, anyhow};
 use clap::Args;
@@ -10,9 +11,11 @@ use serde_json::Value;
 use tallyproof_api::period::seconds;
 use tallyproof_daemon::cli::default_config;
 use tallyproof_daemon::logging;
+use tallyproof_facts::{LIBRARY_SCAN, Libraries};
 use tallyproof_files as files;
 use tallyproof_files::config;
-use tallyproof_question::{Host, Question, lint};
+use tallyproof_question::{Host, LIBRARIES, Question, lint};
+use tempfile::TempDir;
 
 const MAX_SUMMARY_BYTES: usize = 90;
 
@@ -27,6 +30,9 @@ pub struct ShowFacts {
     /// Print the facts in full, as one JSON object
     #[arg(long)]
     json: bool,
+    /// Also scan for libraries, which reads every disk. A question about them does that anyway
+    #[arg(long)]
+    libraries: bool,
     /// Print `true` or `false`. If the question fails on this host, say why and exit with 1
     #[arg(long, value_name = "EXPR", allow_hyphen_values = true)]
     test: Option<String>,
@@ -61,12 +67,27 @@ impl ShowFacts {
         }
         let question = self.test.as_deref().map(compile).transpose()?;
         let settings = Settings::discover(self.config.as_deref())?;
-        let facts = tallyproof_facts::collect(&settings.facts);
-        let text = match question {
-            Some(question) => question
-                .explain(&question.during(&settings.host(facts), self.since))
-                .map_err(|cause| anyhow!("{cause}"))?
-                .to_string(),
+        let mut facts = tallyproof_facts::collect(&settings.facts);
+        let mut read = question.iter().flat_map(Question::facts);
+        let wants_scan = self.libraries || read.any(|it| it == LIBRARIES || it == LIBRARY_SCAN);
+        let scratch = wants_scan.then(tempfile::tempdir).transpose()?;
+        let scan =
+            |it: &TempDir| Arc::new(Libraries::scanned_now(&settings.facts, it.path().into()));
+        let libraries = scratch.as_ref().map(scan);
+        if let Some(libraries) = &libraries {
+            libraries.problem().inspect(|it| tracing::warn!("no libraries: {it}"));
+            facts.remove(LIBRARIES);
+            facts.insert(LIBRARY_SCAN.into(), libraries.scan());
+            let all = question.is_none().then(|| libraries.to_json()).flatten();
+            facts.extend(all.map(|it| (LIBRARIES.into(), it)));
+        }
+        let text = match &question {
+            Some(question) => {
+                let record = tallyproof_facts::record(&settings.facts, libraries);
+                let host = settings.host(facts).with_record(record);
+                let verdict = question.explain(&question.during(&host, self.since));
+                verdict.map_err(|cause| anyhow!("{cause}"))?.to_string()
+            }
             None if self.json => serde_json::to_string_pretty(&facts)?,
             None => summary(&facts),
         };
@@ -97,7 +118,7 @@ impl Settings {
             let hostname = facts.get("hostname").and_then(Value::as_str);
             Labels { host: hostname.unwrap_or_default().into(), ..Labels::default() }
         });
-        Host::new(&host, &store, &region, facts).with_record(tallyproof_facts::record(&self.facts))
+        Host::new(&host, &store, &region, facts)
     }
 }
 

@@ -19,8 +19,8 @@ use super::{Entry, Kind, column, ranges, regex};
 use crate::indicator::start_of;
 
 pub const ADVISORY: &str = "this is an advisory about packages, such as an OSV record, whose \
-    versions and commits are no indicators: ask about `source_packages` or `packages`, or name the \
-    JSON key that has its indicators (`--column`)";
+    versions and commits are no indicators: give its OSV record to `tallyproof advisory check`, \
+    or name the JSON key that has its indicators (`--column`)";
 
 /// Each level is scanned once more.
 const MAX_DEPTH: u8 = 40;

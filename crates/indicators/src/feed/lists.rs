@@ -1,5 +1,6 @@
 //! The lists that a feed gives: one for each kind of entry in it.
 
+use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashSet};
 
@@ -15,7 +16,9 @@ use super::labels::Place;
 use super::lazy::Json;
 use super::network::Habit;
 use super::room::Room;
-use super::{Entry, Feed, Kind, account, as_text, json, messages, ranges, rows, sites, text};
+use super::{
+    Entry, Feed, Kind, account, as_text, json, messages, packages, ranges, rows, sites, text,
+};
 
 /// STIX takes several hundred bytes for each entry.
 pub const MAX_FILE_BYTES: usize = 128 << 20;
@@ -25,7 +28,7 @@ const WIDE_NAMED: usize = 10;
 /// What to take from a feed.
 #[derive(Clone, Debug, Default)]
 pub struct Wanted {
-    /// Only this kind. Without it: addresses, domains and hashes.
+    /// Only this kind. Without it: addresses, domains, hashes and packages.
     pub kind: Option<ListKind>,
     pub reading: Reading,
     /// Leave out an entry that is damaged, with a remark, in place of refusing the feed.
@@ -76,7 +79,46 @@ pub struct FeedList {
 impl FeedLists {
     /// It fails if a wanted entry is damaged, since what was meant would pass for clean.
     pub fn read(bytes: &[u8], wanted: &Wanted) -> Result<Self> {
-        let mut text = as_text(bytes, MAX_FILE_BYTES)?;
+        let text = as_text(bytes, MAX_FILE_BYTES)?;
+        let is_left_open = wanted.kind.is_none() && wanted.reading.column.is_none();
+        let packages = || packages::read(&text, wanted.skip_damaged);
+        let read = if wanted.kind == Some(ListKind::Packages) {
+            messages::refuse(&text, false)?;
+            packages()?
+        } else if is_left_open && packages::is_record(&text) {
+            packages()?
+        } else if is_left_open && packages::is_table(&text) {
+            Self::of_indicators(Cow::Borrowed(&text), wanted)?.with(packages())?
+        } else {
+            Self::of_indicators(text, wanted)?
+        };
+        let what = wanted.kind.map_or("addresses, domains or hashes", ListKind::name);
+        ensure!(!read.lists.is_empty(), "it has no {what}. {}", read.remarks.join(" "));
+        for FeedList { kind, entries } in &read.lists {
+            let (count, kind) = (entries.len(), kind.name());
+            ensure!(
+                count <= MAX_ENTRIES,
+                "it has {count} entries of {kind}, and a list may have {MAX_ENTRIES}: split it"
+            );
+        }
+        Ok(read)
+    }
+
+    /// For a table that has packages, and may have indicators in its other columns.
+    fn with(mut self, packages: Result<Self>) -> Result<Self> {
+        match packages {
+            _ if self.lists.is_empty() => return packages,
+            Ok(Self { lists, remarks, .. }) => {
+                self.lists.extend(lists);
+                self.remarks.extend(remarks);
+            }
+            Err(error) => self.remarks.push(format!("Took no packages: {error:#}.")),
+        }
+        Ok(self)
+    }
+
+    fn of_indicators(mut text: Cow<'_, str>, wanted: &Wanted) -> Result<Self> {
+        ensure!(!json::is_advisory_in_yaml(&text), json::ADVISORY);
         let is_of_text = wanted.kind == Some(ListKind::Text);
         messages::refuse(&text, is_of_text)?;
         // JSON is the way to give a text just as it is.
@@ -111,15 +153,6 @@ impl FeedLists {
             entries.extend(unread);
             Self::of_entries(entries, wanted)?
         };
-        let what = wanted.kind.map_or("addresses, domains or hashes", ListKind::name);
-        ensure!(!read.lists.is_empty(), "it has no {what}. {}", read.remarks.join(" "));
-        for FeedList { kind, entries } in &read.lists {
-            let (count, kind) = (entries.len(), kind.name());
-            ensure!(
-                count <= MAX_ENTRIES,
-                "it has {count} entries of {kind}, and a list may have {MAX_ENTRIES}: split it"
-            );
-        }
         let count = read.lists.iter().map(|it| it.entries.len()).sum();
         let is_like_a_message = match is_of_text {
             true => messages::could_be_one_among_sentences(&text, count),

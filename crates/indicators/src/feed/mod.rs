@@ -13,6 +13,7 @@ mod lazy;
 mod lists;
 mod messages;
 mod network;
+mod packages;
 mod ranges;
 mod room;
 mod rows;
@@ -32,6 +33,7 @@ use utoipa::ToSchema;
 
 pub use self::doubts::Doubtful;
 pub use self::lists::{FeedList, FeedLists, MAX_FILE_BYTES, Reading, Wanted};
+pub use self::packages::origin_named;
 use crate::indicator::start_of;
 use crate::regex;
 
@@ -114,6 +116,7 @@ pub struct Taken {
 impl Feed {
     pub fn read(bytes: &[u8]) -> Result<Self> {
         let text = as_text(bytes, MAX_FEED_BYTES)?;
+        ensure!(!json::is_advisory_in_yaml(&text), json::ADVISORY);
         messages::refuse(&text, false)?;
         let mut entries = if json::is_json(&text) {
             json::entries(&text, None)?
@@ -184,7 +187,6 @@ fn as_text(bytes: &[u8], most_bytes: usize) -> Result<Cow<'_, str>> {
         text
     };
     let text = json::unwrapped(&text).map_or(text, Cow::from);
-    ensure!(!json::is_advisory_in_yaml(&text), json::ADVISORY);
     account::check_lines(&text)?;
     Ok(text)
 }

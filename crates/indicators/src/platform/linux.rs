@@ -448,6 +448,11 @@ pub fn watch_for_writes(file: &File, metadata: &Metadata, now_s: i64) -> bool {
     }
 }
 
+/// Whether it could be run or loaded, going by its name and its mode.
+pub fn may_be_a_program(name: &str, file: &Metadata) -> bool {
+    file.mode() & 0o111 != 0 || name.ends_with(".so") || name.contains(".so.")
+}
+
 pub fn changed_at_s(file: &Metadata) -> i64 {
     file.ctime()
 }

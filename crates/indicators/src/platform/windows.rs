@@ -342,6 +342,11 @@ pub fn watch_for_writes(_file: &File, _metadata: &Metadata, _now_s: i64) -> bool
     false
 }
 
+pub fn may_be_a_program(name: &str, _file: &Metadata) -> bool {
+    let ending = name.rsplit('.').next().unwrap_or_default();
+    ["exe", "dll"].iter().any(|it| it.eq_ignore_ascii_case(ending))
+}
+
 pub fn changed_at_s(file: &Metadata) -> i64 {
     let since = file.modified().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
     since.map_or(i64::MAX, |since| since.as_secs() as i64)

@@ -6,8 +6,9 @@ use std::path::{Path, PathBuf};
 
 use super::files::Scope;
 use super::mounts::{Kind, Mount, Mounts};
+use super::search::Progress;
 use super::skips::Skip;
-use crate::platform;
+use crate::{HashScope, Limits, platform};
 
 #[derive(Default)]
 pub struct Disks {
@@ -18,6 +19,24 @@ pub struct Disks {
 }
 
 impl Disks {
+    /// The paths that the config names for a search of the whole host, and the disks that it takes in.
+    pub fn within(limits: &Limits, progress: &mut Progress) -> (Vec<PathBuf>, Self) {
+        if let HashScope::Under(paths) = limits.hash_scope() {
+            return (progress.locate(paths), Self::default());
+        }
+        let scope = progress.scope.clone();
+        let ((named, astray), disks) = (scope.starts(&limits.paths), Self::of(&scope));
+        for path in astray.iter().filter(|it| scope.leads_to_hang(it)) {
+            progress.skip(path, Skip::Unreadable);
+        }
+        for (path, skip) in disks.all_left_out() {
+            let is_named = named.iter().any(|it| path.starts_with(it));
+            let other = scope.leaves_out(path).or(is_named.then_some(Skip::ReadElsewhere));
+            progress.skip(path, other.unwrap_or(*skip));
+        }
+        (named, disks)
+    }
+
     pub fn of(scope: &Scope) -> Self {
         Self::among(&scope.mounts, |it| own_files(scope, it, &it.path), |it| scope.excludes(it))
     }

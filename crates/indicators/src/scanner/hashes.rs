@@ -63,23 +63,7 @@ pub fn search(scan: &Scan, mut progress: Progress) -> Result<Scanned> {
         return Ok(Scanned { outcome: Outcome::Clean, age_s: age_s + since_s + 1 });
     }
 
-    let (named, disks, programs) = match limits.hash_scope() {
-        HashScope::Under(paths) => (progress.locate(paths), Disks::default(), None),
-        HashScope::EveryLocalDisk => {
-            let (named, astray) = scope.starts(&limits.paths);
-            for path in astray.iter().filter(|it| scope.leads_to_hang(it)) {
-                progress.skip(path, Skip::Unreadable);
-            }
-            (named, Disks::of(scope), Some(Wanted::All))
-        }
-    };
-    for (path, skip) in disks.all_left_out() {
-        let is_named = named.iter().any(|it| path.starts_with(it));
-        progress.skip(
-            path,
-            scope.leaves_out(path).or(is_named.then_some(Skip::ReadElsewhere)).unwrap_or(*skip),
-        );
-    }
+    let (named, disks) = Disks::within(limits, &mut progress);
     // The likeliest places come first.
     let paths = [&named[..], &disks.tops].concat();
     let mut search = HashSearch {
@@ -95,7 +79,10 @@ pub fn search(scan: &Scan, mut progress: Progress) -> Result<Scanned> {
         longest_reading: Duration::from_secs(limits.time_limit_s.into()) / 2,
         buffer: vec![0; BUFFER_BYTES],
     };
-    let programs = programs.unwrap_or(Wanted::ForHashes(&named));
+    let programs = match limits.hash_scope() {
+        HashScope::EveryLocalDisk => Wanted::All,
+        HashScope::Under(_) => Wanted::ForHashes(&named),
+    };
     // Programs come before the walk, which may take all the time, and after it, for any that has
     // deleted its file meanwhile.
     let visit_programs = |search: &mut HashSearch, reach| {

@@ -22,6 +22,7 @@ mod hashes;
 mod headers;
 mod hopeful;
 mod layers;
+pub mod libraries;
 pub(crate) mod mounts;
 pub(crate) mod moves;
 mod names;
@@ -158,6 +159,7 @@ enum Job {
     Scan(Scan),
     List(Scan),
     Signatures(Signatures),
+    Libraries(libraries::Job),
 }
 
 /// An error in the job itself, as opposed to a failure to run the scanner.
@@ -200,6 +202,16 @@ pub fn list(scan: Scan, is_wanted: &dyn Fn() -> bool) -> Result<Listing> {
 /// It fails if any file cannot be read or judged.
 pub fn signatures(job: Signatures, within: Duration) -> Result<OwnMatches> {
     let result = run(&Job::Signatures(job), within, &|| true)?.context("the scan took too long")?;
+    result.map_err(|JobError(complaint)| anyhow!(complaint))
+}
+
+/// Writes the list of the host's libraries. It stops early once `is_wanted` is false.
+pub fn list_libraries(
+    job: libraries::Job,
+    is_wanted: &dyn Fn() -> bool,
+) -> Result<libraries::Listed> {
+    let within = Duration::from_secs(job.limits.time_limit_s.into());
+    let result = run(&Job::Libraries(job), within, is_wanted)?.context("the scan took too long")?;
     result.map_err(|JobError(complaint)| anyhow!(complaint))
 }
 
@@ -265,29 +277,44 @@ fn work(stuck_on: &mut Avoided) -> Result<serde_json::Value> {
     if !matches!(job, Job::Compile(_)) {
         platform::lower_priority();
     }
-    let look_for = |mut scan: Scan, collector: &Collector| {
-        limit_memory(scan.limits.max_memory_bytes)?;
-        let budget = Budget::new(scan.limits.cpu_percent)?;
-        let scope = Rc::new(Scope::new(&scan.root, &scan.limits, Probes::avoiding(avoided))?);
-        scan.memory.take_if(|it| it.hash_index.parent().is_some_and(|it| !scope.probes.makes(it)));
-        let scanned = look_for(&scan, &scope, &budget, collector);
-        *stuck_on = scope.probes.unanswered();
-        scanned
-    };
     Ok(match job {
         Job::Compile(source) => {
             limit_memory(COMPILE_MEMORY_BYTES)?;
             rules::Rules::published(&source)?.names().collect()
         }
-        Job::Scan(scan) => serde_json::to_value(look_for(scan, &Collector::of(1))?)?,
+        Job::Scan(scan) => {
+            let scanned = scan.run((avoided, stuck_on), &Collector::of(1))?;
+            serde_json::to_value(scanned)?
+        }
         Job::List(scan) => {
             let collector = Collector::of(MAX_MATCHES);
-            let Scanned { outcome, age_s } = look_for(scan, &collector)?;
+            let Scanned { outcome, age_s } = scan.run((avoided, stuck_on), &collector)?;
             let is_whole = outcome == Outcome::Clean && age_s == 0;
             serde_json::to_value(Listing { matches: collector.into_matches(), is_whole })?
         }
         Job::Signatures(job) => serde_json::to_value(signatures::scan(&job, &Budget::new(100)?)?)?,
+        Job::Libraries(job) => {
+            let search = |scope: &_, budget: &_| {
+                libraries::search(&job, Progress::new(scope, budget, &Collector::of(1)))
+            };
+            serde_json::to_value(within(&job.limits, &job.root, (avoided, stuck_on), search)?)?
+        }
     })
+}
+
+/// Runs a search within a host's limits, and notes the file systems that it got stuck on.
+fn within<T>(
+    limits: &Limits,
+    root: &Path,
+    (avoided, stuck_on): (Avoided, &mut Avoided),
+    search: impl FnOnce(&Rc<Scope>, &Budget) -> Result<T>,
+) -> Result<T> {
+    limit_memory(limits.max_memory_bytes)?;
+    let budget = Budget::new(limits.cpu_percent)?;
+    let scope = Rc::new(Scope::new(root, limits, Probes::avoiding(avoided))?);
+    let found = search(&scope, &budget);
+    *stuck_on = scope.probes.unanswered();
+    found
 }
 
 /// Searches by name, by rules and by hashes. The outcome is any match, or else the first gap in the
@@ -315,6 +342,14 @@ fn look_for(
 }
 
 impl Scan {
+    fn run(mut self, hangs: (Avoided, &mut Avoided), collector: &Collector) -> Result<Scanned> {
+        within(&self.limits.clone(), &self.root.clone(), hangs, |scope, budget| {
+            self.memory
+                .take_if(|it| it.hash_index.parent().is_some_and(|it| !scope.probes.makes(it)));
+            look_for(&self, scope, budget, collector)
+        })
+    }
+
     fn cleared(&self) -> &Path {
         self.memory.as_ref().map_or(Path::new(""), |it| &it.cleared)
     }

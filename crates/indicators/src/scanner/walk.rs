@@ -6,6 +6,7 @@
 //! asked to report every move, and the files that moved are followed until they have been read.
 //! The directories for which it cannot do that must keep still: see [`Times`].
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ffi::OsString;
 use std::fs::{self, File, Metadata};
@@ -163,6 +164,14 @@ impl Entry {
     /// The file behind one of the links in `/proc`.
     pub fn behind(link: PathBuf, metadata: Metadata, target: &str) -> Self {
         Self { path: link, metadata, id: None, is_named: true, target: Some(target.into()) }
+    }
+
+    /// Its path, or the last one that it had if it was come to through `/proc`.
+    pub fn name(&self) -> Cow<'_, str> {
+        match &self.target {
+            Some(target) => target.trim_end_matches(" (deleted)").into(),
+            None => self.path.to_string_lossy(),
+        }
     }
 
     pub fn shown(&self, scope: &Scope) -> String {

@@ -87,6 +87,11 @@ impl Pinned {
 /// A warning if a member of this name cannot be some of the list's entries.
 fn misfit(member: &str, list: &PublishedList) -> Option<String> {
     let (name, kind) = (written_name(&list.name), list.kind);
+    if kind == ListKind::Packages && member == "name" {
+        return Some(format!(
+            "`name` is in `{name}` whatever its version. To go by versions, look up the whole item, as in `libraries.exists(l, l in {name})`."
+        ));
+    }
     let needed = match member {
         "sha256" | "sha1" | "md5" => ListKind::Hashes,
         "remote_address" | "local_address" => ListKind::Addresses,

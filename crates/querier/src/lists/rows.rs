@@ -42,6 +42,7 @@ struct Prepared {
     encoded: Encoded,
     digest: ContentId,
     other_hashes: u64,
+    looked_for_in: Vec<String>,
 }
 
 /// The name of a file of lists.
@@ -159,6 +160,7 @@ impl Prepared {
             digest: self.digest,
             bytes: encoded.bytes.len() as u64,
             other_hashes: self.other_hashes,
+            looked_for_in: self.looked_for_in.clone(),
             publisher: by.into(),
             published_at: tables::now(),
             owner: in_force.map_or(by, |it| &it.owner).into(),
@@ -246,7 +248,9 @@ fn prepare(NamedList { name, list: mut new }: NamedList) -> Result<Prepared, Ref
     let hashes = List::open(&encoded.bytes).filter(|_| kind == ListKind::Hashes);
     let others = hashes.into_iter().flat_map(List::entries).filter(|it| it.len() != SHA256_DIGITS);
     let (digest, other_hashes) = (id_of(&encoded.bytes), others.count() as u64);
-    Ok(Prepared { name, new, encoded, digest, other_hashes })
+    let facts = List::open(&encoded.bytes).into_iter().flat_map(List::looked_for_in);
+    let looked_for_in = facts.map(Into::into).collect();
+    Ok(Prepared { name, new, encoded, digest, other_hashes, looked_for_in })
 }
 
 /// Makes any change that `decide` works out from the lists, as they are when it is made.

@@ -11,6 +11,7 @@ use cel::common::ast::{EntryExpr, Expr, LiteralValue};
 use crate::error::QuestionError;
 use crate::installed::VERSIONS;
 use crate::operators::Operator::{self, Greater, GreaterOrEqual, Less, LessOrEqual};
+use crate::{LIBRARIES, SYSTEM_PACKAGES};
 use crate::{parse, version};
 
 /// What is probably wrong with a question that compiles.
@@ -107,6 +108,7 @@ fn may_be_version(tree: &IdedExpr, versions: &[&str]) -> bool {
     let references = tree.references();
     references.has_function("version")
         || versions.iter().any(|name| references.has_variable(name))
+        || [LIBRARIES, SYSTEM_PACKAGES].iter().any(|name| references.has_variable(name))
         || is_installed_version(tree)
 }
 

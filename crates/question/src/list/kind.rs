@@ -6,6 +6,7 @@
 //! | domains | A dot and the name, backwards, so that it is how its subdomains' keys begin |
 //! | hashes | Its bytes |
 //! | text | What its spellings have in common, a zero, and the text if that is another |
+//! | packages | What the spellings of its name have in common, a zero, and the entry |
 
 use std::net::IpAddr;
 
@@ -13,6 +14,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::Affected;
 use super::table::Key;
 use crate::spelling::{Addresses, Meaning, domain_in_ascii, refang};
 
@@ -30,10 +32,13 @@ pub enum ListKind {
     Domains = 1,
     Hashes = 2,
     Text = 3,
+    /// Each with an ecosystem and the versions that are meant, as in `npm left-pad >=1.1.0 <1.3.0`.
+    Packages = 4,
 }
 
 impl ListKind {
-    pub const ALL: [Self; 4] = [Self::Addresses, Self::Domains, Self::Hashes, Self::Text];
+    pub const ALL: [Self; 5] =
+        [Self::Addresses, Self::Domains, Self::Hashes, Self::Text, Self::Packages];
 
     pub fn name(self) -> &'static str {
         match self {
@@ -41,6 +46,7 @@ impl ListKind {
             Self::Domains => "domains",
             Self::Hashes => "hashes",
             Self::Text => "text",
+            Self::Packages => "packages",
         }
     }
 
@@ -58,6 +64,9 @@ impl ListKind {
             Self::Domains => listed_domain(entry).ok_or("a domain, such as example.com"),
             Self::Hashes => hash_key(entry).ok_or("an MD5, a SHA-1 or a SHA-2, in hex"),
             Self::Text => text_key(entry),
+            Self::Packages => Affected::parse(entry).map(|it| it.key()).ok_or(
+                "an ecosystem, a name and any versions, such as `npm left-pad >=1.1.0 <1.3.0`",
+            ),
         }
     }
 
@@ -66,7 +75,7 @@ impl ListKind {
             Self::Addresses => range_of(key).map(written).unwrap_or_default(),
             Self::Domains => key.iter().rev().skip(1).copied().map(char::from).collect(),
             Self::Hashes => hex::encode(key),
-            Self::Text => {
+            Self::Text | Self::Packages => {
                 let text = key.rsplit(|it| *it == 0).find(|it| !it.is_empty());
                 String::from_utf8_lossy(text.unwrap_or_default()).into()
             }
@@ -80,7 +89,7 @@ impl ListKind {
                 range_of(key).zip(range_of(later)).is_some_and(|(a, b)| a[1] >= b[1])
             }
             Self::Domains => later.starts_with(key),
-            Self::Hashes | Self::Text => key == later,
+            Self::Hashes | Self::Text | Self::Packages => key == later,
         }
     }
 }

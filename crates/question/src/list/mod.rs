@@ -7,11 +7,13 @@
 
 pub(crate) mod hits;
 mod kind;
+mod packages;
 mod search;
 mod table;
 pub(crate) mod uses;
 
 pub use self::kind::{ListKind, MAX_ENTRY_BYTES, host_in};
+pub use self::packages::{Affected, Bound, Origin};
 use self::table::{Key, Table};
 pub use self::uses::{ListUse, written_name};
 use crate::signature_sources::Sought;

@@ -3,6 +3,7 @@
 use super::kind::{address_key, domain_key, hash_key, in_common};
 use super::table::Key;
 use super::{List, ListKind, host_in};
+use crate::Ecosystem;
 use crate::error::{Failure, Outcome};
 use crate::kind::Kind;
 use crate::marks::Mark;
@@ -15,7 +16,7 @@ use crate::value::Value;
 use crate::version;
 
 /// What a search of the largest list takes.
-const SEARCH_STEPS: usize = 50;
+pub(super) const SEARCH_STEPS: usize = 50;
 /// Working out what an unusual spelling stands for takes these, and a step for each byte.
 const READING_STEPS: usize = 40;
 /// For each byte of a name in another alphabet.
@@ -25,6 +26,9 @@ impl List<'_> {
     /// The key of an entry that is `value`, or holds it.
     pub(crate) fn find(&self, value: Value<'_>, meter: &Meter) -> Outcome<'static, Option<Key>> {
         let text = match value {
+            Value::Map(_) if self.kind == ListKind::Packages => {
+                return self.find_package(value, meter);
+            }
             Value::Int(it) if self.kind == ListKind::Text => {
                 return self.find(Value::Text(it.to_string().as_bytes()), meter);
             }
@@ -41,6 +45,7 @@ impl List<'_> {
                 self.holder(hash_key(text), meter)
             }
             ListKind::Text => self.find_text(value, text, meter),
+            ListKind::Packages => self.find_name(text, meter),
         }
     }
 
@@ -110,6 +115,13 @@ fn starts_of_keys(value: Value<'_>, text: &str) -> Vec<String> {
         Value::Marked(_, Mark::LongName | Mark::CutName) => {
             let cut = String::from_utf8_lossy(texts::cut(text.as_bytes()));
             starts.push(cut.trim().trim_end_matches('.').to_lowercase());
+        }
+        Value::Marked(_, Mark::Library(Ecosystem::Maven)) => {
+            // An artifact alone may be listed under any group.
+            starts.push(text.split_once(':').map_or(String::new(), |it| whole(it.1)));
+        }
+        Value::Marked(_, Mark::Library(Ecosystem::PyPI)) => {
+            starts.extend(text.split_once(['-', '_', '.']).map(|it| it.0.to_lowercase()));
         }
         Value::Marked(_, Mark::Program) => {
             starts.extend(text.rsplit_once('.').map(|it| whole(it.0)))

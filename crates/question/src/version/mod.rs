@@ -15,6 +15,7 @@ use self::parts::Parts;
 pub use self::parts::really;
 pub use self::products::Product;
 pub use self::scheme::Scheme;
+use crate::ecosystem::COMPARING_STEPS;
 use crate::error::{Failure, Outcome};
 use crate::marks::Mark;
 use crate::meter::Meter;
@@ -31,6 +32,7 @@ const CODE_NAME: Failure<'static> = Failure::Incomplete(
     b"`os.version` is a number here, such as `22.04`, and no code name or other word",
 );
 const SETUP_STEPS: usize = 16;
+const COMPARING_STEPS_PER_BYTE: usize = 4;
 const BYTES_PER_STEP: usize = 2;
 
 /// How an installed version is ordered.
@@ -63,6 +65,9 @@ impl Origin {
 
 /// How two installed versions order, or `None` if either is not a version.
 pub fn compare_versions(scheme: Scheme, left: &str, right: &str) -> Option<Ordering> {
+    if let Scheme::Library(ecosystem) = scheme {
+        return ecosystem.order(left, right);
+    }
     let [left, right] = [left, right].map(|it| as_version(it.as_bytes()));
     let origin = Origin::Installed(Rules::of(scheme));
     Some(compare((left?, origin), (right?, origin)))
@@ -90,7 +95,11 @@ pub fn are<'a>(
     }
     let by_product = products::order(left, right)
         .or_else(|| Some(products::order(right, left)?.map(Ordering::reverse)));
-    let order = by_product.unwrap_or_else(|| Ok(compare(left, right)))?;
+    let by_ecosystem = || {
+        as_library(left, right, meter)
+            .or_else(|| Some(as_library(right, left, meter)?.map(Ordering::reverse)))
+    };
+    let order = by_product.or_else(by_ecosystem).unwrap_or_else(|| Ok(compare(left, right)))?;
     let holds = wanted(order);
     for (ours, asked, is_reversed) in [(left, right, false), (right, left, true)] {
         let differs = |it: Ordering| wanted(if is_reversed { it.reverse() } else { it }) != holds;
@@ -111,6 +120,21 @@ pub fn are<'a>(
         }
     }
     Ok(holds)
+}
+
+/// `None` unless `ours` is a library's, and `asked` is one release.
+fn as_library(
+    ours: (&str, Origin),
+    asked: (&str, Origin),
+    meter: &Meter,
+) -> Option<Outcome<'static, Ordering>> {
+    let Origin::Installed(Rules { scheme: Scheme::Library(ecosystem), .. }) = ours.1 else {
+        return None;
+    };
+    parts::series(asked.0).is_none().then(|| {
+        meter.spend(COMPARING_STEPS + COMPARING_STEPS_PER_BYTE * (ours.0.len() + asked.0.len()))?;
+        ecosystem.order(ours.0, asked.0).ok_or(UNREADABLE)
+    })
 }
 
 /// As `3.0` could be that of 3.0.11, and not just the release 3.0.0.

@@ -4,6 +4,8 @@ use std::cmp::Ordering;
 
 use rpm_version::Evr;
 
+use crate::Ecosystem;
+
 /// Whose rules order a version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Scheme {
@@ -14,6 +16,7 @@ pub enum Scheme {
     Kernel,
     /// No manager's: dpkg's order, in which `2.0` equals `2` and comes after `2.0rc1`.
     Plain,
+    Library(Ecosystem),
 }
 
 /// apk's suffixes in its order, each with a text that dpkg sorts in the same place.
@@ -54,7 +57,7 @@ impl Scheme {
     /// Orders two upstream versions, or two revisions.
     pub(super) fn compare(self, left: &str, right: &str) -> Ordering {
         match self {
-            Self::Dpkg | Self::Plain => as_dpkg_does(left, right),
+            Self::Dpkg | Self::Plain | Self::Library(_) => as_dpkg_does(left, right),
             Self::Rpm | Self::Kernel => Evr::new("", left, "").cmp(&Evr::new("", right, "")),
             Self::Apk => as_dpkg_does(&apk_for_dpkg(left), &apk_for_dpkg(right)),
         }

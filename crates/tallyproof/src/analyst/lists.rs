@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Read};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -19,17 +19,19 @@ use tallyproof_api::lists::{
 use tallyproof_daemon::cli::Connection;
 use tallyproof_indicators::feed::{Doubtful, FeedList, FeedLists, MAX_FILE_BYTES, Reading, Wanted};
 use tallyproof_question::list::{ListKind, MAX_ENTRIES, written_name};
+use tallyproof_question::{LIBRARIES, Question, SYSTEM_PACKAGES};
 use tallyproof_sketch::{Answer, AskOptions, Status};
 
 use super::terminal::{PLAIN, harmless, heading, print, print_json, table, with_progress};
-use super::{ask, display, hits};
+use super::{ask, display, hits, releases};
 use crate::arguments::{escaped, seconds};
 
 const LISTS: &str = "/v1/lists";
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
+const HOSTS_FOR_EACH_NOT_AWAITED: u64 = 1000;
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 
-/// Publish addresses, domains, hashes or texts for questions to look up
+/// Publish addresses, domains, hashes, packages or texts for questions to look up
 #[derive(Args)]
 #[command(after_help = r#"Examples:
   tallyproof list publish aa27 --from advisory.csv
@@ -72,10 +74,10 @@ enum Action {
 #[derive(Args)]
 struct Publish {
     name: String,
-    /// Text, CSV, STIX 2 or MISP, defanged or not. `-` is standard input
+    /// Text, CSV, STIX 2, MISP or OSV, defanged or not. `-` is standard input
     #[arg(long, value_name = "FILE")]
     from: PathBuf,
-    /// Take only this kind [default: addresses, domains and hashes]
+    /// Take only this kind [default: all but text]
     #[arg(long, value_parser = PossibleValuesParser::new(ListKind::ALL.map(ListKind::name))
         .try_map(|name| serde_json::from_value::<ListKind>(name.into())))]
     kind: Option<ListKind>,
@@ -113,7 +115,13 @@ struct Check {
     /// How far back to look
     #[arg(long, value_name = "TIME", default_value = "7d", value_parser = seconds)]
     since: u32,
-    /// How long to go on asking while the lists are on their way to hosts
+    #[command(flatten)]
+    asking: Asking,
+}
+
+#[derive(Args)]
+pub struct Asking {
+    /// How long to go on asking while the lists are on their way, or hosts scan for libraries
     #[arg(long, value_name = "TIME", default_value = "5m", value_parser = seconds)]
     wait: u32,
     /// List every host, store and relay that the answer names
@@ -121,14 +129,16 @@ struct Check {
     all: bool,
     /// Print the answer as the API gave it
     #[arg(long)]
-    json: bool,
+    pub json: bool,
 }
 
 impl List {
     pub fn run(self) -> Result<ExitCode> {
         let client = || self.connection.client();
         match self.action {
-            Action::Check(check) => return check.run(&client()?),
+            Action::Check(Check { name, since, asking }) => {
+                return asking.check(&client()?, &name, Some(since));
+            }
             Action::Publish(publish) if publish.dry_run => publish.print(publish.read(&[])?)?,
             Action::Publish(publish) => publish.run(&client()?)?,
             Action::List { json } => match client()?.get(LISTS)?.success()? {
@@ -155,14 +165,6 @@ impl List {
 
 impl Publish {
     fn read(&self, earlier: &[ShownList]) -> Result<FeedLists> {
-        let (source, mut bytes) = (self.from.display(), Vec::new());
-        let mut read =
-            |from: &mut dyn Read| from.take(MAX_FILE_BYTES as u64 + 1).read_to_end(&mut bytes);
-        match self.from.as_os_str() == "-" {
-            true => read(&mut io::stdin()),
-            false => File::open(&self.from).and_then(|mut file| read(&mut file)),
-        }
-        .with_context(|| format!("cannot read {source}"))?;
         let given = Reading { column: self.column.clone(), doubtful: self.doubtful };
         let mut earlier =
             earlier.iter().filter(|it| self.kind.is_none_or(|kind| kind == it.list.kind));
@@ -171,9 +173,7 @@ impl Publish {
             eprintln!("Taking only {:?}, as the last time.", harmless(column));
         }
         let wanted = Wanted { kind: self.kind, reading, skip_damaged: self.skip_damaged };
-        let read = FeedLists::read(&bytes, &wanted).with_context(|| format!("in {source}"))?;
-        read.remarks.iter().for_each(|it| eprintln!("{}", harmless(it)));
-        Ok(read)
+        read_feed(&self.from, &wanted)
     }
 
     fn print(&self, feed: FeedLists) -> Result<()> {
@@ -201,11 +201,7 @@ impl Publish {
         let with_name = |FeedList { kind, entries }| {
             let kept =
                 earlier.iter().position(|it| it.list.kind == kind).map(|at| earlier.remove(at));
-            let name = match kept {
-                Some(it) => it.list.name,
-                None if is_alone => self.name.clone(),
-                None => of_kind(&self.name, kind),
-            };
+            let name = kept.map_or_else(|| new_name(&self.name, kind, is_alone), |it| it.list.name);
             let list = NewList {
                 kind,
                 entries,
@@ -217,18 +213,10 @@ impl Publish {
         };
         let new =
             NewFamily { lists: lists.into_iter().map(with_name).collect(), adopt: self.adopt };
-        let publish = || client.put(&family_route(&self.name), &new)?.success()?.json();
-        let PublishedFamily { lists } = with_progress("Publishing", publish)?;
-        for Publication { list: shown, is_new } in lists {
-            let PublishedList { name, kind, size, version, .. } = &shown.list;
-            let contents = contents(*kind, *size);
-            let unchanged = if is_new { "" } else { ", as before" };
+        for publication in publish(client, &self.name, &new)? {
             match self.json {
-                true => print_json(&serde_json::to_vec(&shown)?)?,
-                false => print([format!(
-                    "published {}: version {version}, {contents}{unchanged}",
-                    written_name(name)
-                )])?,
+                true => print_json(&serde_json::to_vec(&publication.list)?)?,
+                false => print([published(&publication)])?,
             }
         }
         for ShownList { list, .. } in earlier.iter().filter(|_| self.kind.is_none()) {
@@ -247,19 +235,28 @@ impl Publish {
         for ShownList { list, .. } in
             earlier.iter().filter(|it| self.kind.is_none_or(|kind| kind == it.list.kind))
         {
-            let reply = client.get(&with_entries(&list.name))?.success()?;
-            old.extend(reply.json::<ShownList>()?.entries.unwrap_or_default());
+            old.extend(entries(client, &list.name)?);
         }
         feed.refuse_a_message(&self.name, &old)
             .with_context(|| format!("in {}", self.from.display()))
     }
 }
 
-impl Check {
-    fn run(self, client: &Client) -> Result<ExitCode> {
-        let asked = self.question(client).and_then(|it| Ok((self.ask(client, &it)?, it)));
-        let (reply, expression) = match asked {
-            Ok(both) => both,
+impl Asking {
+    /// Asks which hosts have an entry of the lists of this name. `since` is for those of indicators.
+    pub fn check(&self, client: &Client, name: &str, since: Option<u32>) -> Result<ExitCode> {
+        let ask = || {
+            // A check changes nothing, and one list too few would hide a match. So it goes by names alone.
+            let is_meant = |it: &PublishedList| {
+                is_named_after(name, &it.name, it.kind)
+                    && (since.is_some() || it.kind == ListKind::Packages)
+            };
+            let lists = or_refusal(client, name, in_force(client, is_meant)?)?;
+            let expression = question(&lists)?;
+            Ok((self.ask(client, &expression, since)?, expression, lists))
+        };
+        let (reply, expression, lists) = match ask() {
+            Ok(all) => all,
             Err(error) => return ask::refuse(&error, self.json),
         };
         if self.json {
@@ -272,53 +269,121 @@ impl Check {
             display::answer(&answer, Some(client), self.all)?;
             display::saved(&answer)?;
         }
+        let is_of_systems =
+            |it: &&ShownList| it.list.looked_for_in.iter().any(|it| it == SYSTEM_PACKAGES);
+        for ShownList { list, .. } in lists.iter().filter(is_of_systems) {
+            let others = entries(client, &list.name)
+                .and_then(|it| releases::unmentioned(client, &list.name, &it));
+            let failure =
+                |error| Some(format!("Cannot tell which releases it says nothing of: {error:#}"));
+            others.unwrap_or_else(failure).inspect(|it| eprintln!("{it}"));
+        }
         Ok(ExitCode::from(ask::exit_code(&answer)))
     }
 
-    fn question(&self, client: &Client) -> Result<String> {
-        // A check changes nothing, and one list too few would hide a match. So it goes by names alone.
-        let lists = in_force(client, |it| is_named_after(&self.name, &it.name, it.kind))?;
-        let lists = or_refusal(client, &self.name, lists)?;
-        let parts = Vec::from_iter(lists.iter().filter_map(|it| it.expression.as_deref()));
-        for text in lists.iter().filter(|it| it.expression.is_none()) {
-            let list = written_name(&text.list.name);
-            let advice = format!(
-                "say what to look up in a list of text, as in: tallyproof ask 'processes.exists(p, p.name in {list})' --hits"
-            );
-            ensure!(!parts.is_empty(), advice);
-            eprintln!("Not checked: {list}. You must {advice}");
-        }
-        Ok(parts.join(" || "))
-    }
-
-    /// Asks until the lists have got as far as they are going to.
-    fn ask(&self, client: &Client, expression: &str) -> Result<Reply> {
+    /// Asks until the lists, and any scans for libraries, have got as far as they are going to.
+    fn ask(&self, client: &Client, expression: &str, since: Option<u32>) -> Result<Reply> {
         eprintln!("Asking: {}", harmless(expression));
+        let question = Question::compile(expression)?;
         let options = AskOptions {
-            since_s: Some(self.since),
+            since_s: since.filter(|_| question.reads_history()),
             ..AskOptions::grouped_by(Some(hits::grouping(expression)))
         };
         let until = Instant::now() + Duration::from_secs(self.wait.into());
         let (mut pause, mut lacked) = (FIRST_PAUSE, u64::MAX);
+        let mut may_be_scanning = question.facts().any(|it| it == LIBRARIES);
         loop {
             let reply = with_progress("Asking the fleet", || {
                 client.for_one_question().ask_with(expression, &options)
             })?;
-            let Ok(Answer { lacking_count, status, .. }) = reply.json() else { return Ok(reply) };
-            let has_settled =
+            let Ok(Answer { lacking_count, failed_count, status, .. }) = reply.json() else {
+                return Ok(reply);
+            };
+            let has_lists =
                 lacking_count == 0 || status == Status::Verified && lacking_count >= lacked;
+            let has_settled = has_lists && !(may_be_scanning && failed_count > lacking_count);
             if has_settled || Instant::now() + pause > until {
                 return Ok(reply);
             }
-            eprintln!("Waiting for the lists to reach {}.", plural(lacking_count, "more host"));
+            if !has_lists {
+                eprintln!("Waiting for the lists to reach {}.", plural(lacking_count, "more host"));
+            } else if let Some(hosts) = scanning(client) {
+                eprintln!("Waiting for {} to scan for libraries.", plural(hosts, "host"));
+            } else {
+                // Their scans may have ended since they failed.
+                may_be_scanning = false;
+                continue;
+            }
             thread::sleep(pause);
             (pause, lacked) = (pause.mul_f64(1.5).min(LONGEST_PAUSE), lacking_count);
         }
     }
 }
 
+/// How many hosts have yet to list their libraries, unless they are as few as have always just booted.
+fn scanning(client: &Client) -> Option<u64> {
+    let reply = client
+        .for_one_question()
+        .ask_with(r#"library_scan.state == "pending""#, &AskOptions::default());
+    let Answer { count, complement, .. } = reply.ok()?.json().ok()?;
+    count.filter(|it| *it > complement.unwrap_or(0) / HOSTS_FOR_EACH_NOT_AWAITED)
+}
+
+fn question(lists: &[ShownList]) -> Result<String> {
+    let parts = Vec::from_iter(lists.iter().filter_map(|it| it.expression.as_deref()));
+    for text in lists.iter().filter(|it| it.expression.is_none()) {
+        let list = written_name(&text.list.name);
+        let advice = format!(
+            "say what to look up in a list of text, as in: tallyproof ask 'processes.exists(p, p.name in {list})' --hits"
+        );
+        ensure!(!parts.is_empty(), advice);
+        eprintln!("Not checked: {list}. You must {advice}");
+    }
+    Ok(parts.join(" || "))
+}
+
+/// Also prints its remarks.
+pub fn read_feed(path: &Path, wanted: &Wanted) -> Result<FeedLists> {
+    let (source, mut bytes) = (path.display(), Vec::new());
+    let mut read =
+        |from: &mut dyn Read| from.take(MAX_FILE_BYTES as u64 + 1).read_to_end(&mut bytes);
+    match path.as_os_str() == "-" {
+        true => read(&mut io::stdin()),
+        false => File::open(path).and_then(|mut file| read(&mut file)),
+    }
+    .with_context(|| format!("cannot read {source}"))?;
+    let read = FeedLists::read(&bytes, wanted).with_context(|| format!("in {source}"))?;
+    read.remarks.iter().for_each(|it| eprintln!("{}", harmless(it)));
+    Ok(read)
+}
+
+/// The name of a family's first list of this kind.
+pub fn new_name(family: &str, kind: ListKind, is_alone: bool) -> String {
+    if is_alone { family.into() } else { of_kind(family, kind) }
+}
+
+pub fn publish(client: &Client, name: &str, new: &NewFamily) -> Result<Vec<Publication>> {
+    let publish = || client.put(&family_route(name), new)?.success()?.json();
+    with_progress("Publishing", publish).map(|PublishedFamily { lists }| lists)
+}
+
+pub fn published(Publication { list, is_new }: &Publication) -> String {
+    let PublishedList { name, kind, size, version, .. } = &list.list;
+    let unchanged = if *is_new { "" } else { ", as before" };
+    format!(
+        "published {}: version {version}, {}{unchanged}",
+        written_name(name),
+        contents(*kind, *size)
+    )
+}
+
+fn entries(client: &Client, name: &str) -> Result<Vec<String>> {
+    let shown: ShownList = client.get(&with_entries(name))?.success()?.json()?;
+    Ok(shown.entries.unwrap_or_default())
+}
+
 /// The lists that files have given under this name.
-fn family(client: &Client, name: &str) -> Result<Vec<ShownList>> {
+pub fn family(client: &Client, name: &str) -> Result<Vec<ShownList>> {
     in_force(client, |it| it.goes_by(name))
 }
 

@@ -1,5 +1,6 @@
 //! The analyst's commands. Results go to stdout, and progress and refusals to stderr.
 
+mod advisory;
 mod ask;
 mod display;
 mod export;
@@ -14,6 +15,7 @@ mod late;
 mod lists;
 mod monitor;
 mod relay_paths;
+mod releases;
 mod report;
 mod saved;
 mod terminal;
@@ -48,6 +50,7 @@ pub enum Command {
     Verify(verify::Verify),
     Indicator(indicators::Indicator),
     List(lists::List),
+    Advisory(advisory::Advisory),
 
     // Earlier spellings, which scripts still use.
     #[command(hide = true)]
@@ -91,6 +94,7 @@ impl Command {
             Self::Verify(verify) => verify.run(),
             Self::Indicator(indicator) => indicator.run().map(succeeded),
             Self::List(list) => list.run(),
+            Self::Advisory(advisory) => advisory.run(),
             Self::Relays(relays) => relays.run().map(succeeded),
             Self::Stores(stores) => stores.run().map(succeeded),
         }

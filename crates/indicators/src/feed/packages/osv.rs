@@ -1,0 +1,148 @@
+//! Records in the [OSV format](https://ossf.github.io/osv-schema/), in JSON or YAML.
+
+use std::cmp::Ordering;
+
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+use serde_json::value::RawValue;
+use tallyproof_question::list::{Affected, Bound};
+use tallyproof_question::{Scheme, compare_versions};
+
+use super::super::json;
+use super::{Advisory, origins};
+
+const DAMAGED: &str = "this is no whole OSV record";
+
+#[derive(Deserialize)]
+pub struct Record {
+    #[serde(default)]
+    id: String,
+    withdrawn: Option<IgnoredAny>,
+    affected: Option<Vec<Item>>,
+    /// The records in a reply of OSV's API.
+    vulns: Option<Vec<Self>>,
+}
+
+#[derive(Deserialize)]
+struct Item {
+    package: Option<Package>,
+    ranges: Option<Vec<Range>>,
+    versions: Option<Vec<String>>,
+}
+
+#[derive(Deserialize)]
+struct Package {
+    ecosystem: String,
+    name: String,
+}
+
+#[derive(Deserialize)]
+struct Range {
+    #[serde(default, rename = "type")]
+    kind: String,
+    events: Vec<Event>,
+}
+
+/// A `limit` is left out, since without it no fewer versions are meant.
+#[derive(Deserialize)]
+struct Event {
+    introduced: Option<String>,
+    fixed: Option<String>,
+    last_affected: Option<String>,
+}
+
+/// One record, a list of them, or one on each line. There are none in a file of another kind.
+pub fn records(text: &str) -> Result<Vec<Record>> {
+    let mut all = Vec::new();
+    if json::is_advisory_in_yaml(text) && !json::is_json(text) {
+        for document in serde_norway::Deserializer::from_str(text) {
+            all.push(Record::deserialize(document).context(DAMAGED)?);
+        }
+    } else if json::is_json(text) && text.contains(r#""affected""#) && text.contains(r#""id""#) {
+        for value in serde_json::Deserializer::from_str(text).into_iter::<&RawValue>() {
+            match value.context(DAMAGED)?.get() {
+                list if list.starts_with('[') => {
+                    all.extend(serde_json::from_str::<Vec<_>>(list).context(DAMAGED)?)
+                }
+                one => all.push(serde_json::from_str(one).context(DAMAGED)?),
+            }
+        }
+    }
+    let inner =
+        Vec::from_iter(all.iter_mut().filter_map(|it: &mut Record| it.vulns.take()).flatten());
+    all.retain(|it| !it.id.is_empty() || it.affected.is_some());
+    all.extend(inner);
+    Ok(if all.iter().any(|it| it.affected.is_some()) { all } else { Vec::new() })
+}
+
+pub fn read(record: Record, skip_damaged: bool, advisory: &mut Advisory) -> Result<()> {
+    let (id, items) = (record.id, record.affected.unwrap_or_default());
+    if record.withdrawn.is_some() {
+        advisory.leave_out("they are withdrawn", &id);
+        return Ok(());
+    }
+    if items.is_empty() || items.iter().any(|it| it.package.is_none()) {
+        advisory.leave_out("they name no package for some or all of what is affected", &id);
+    }
+    for item in items {
+        let read = read_item(item, advisory);
+        advisory.settle(read, &id, skip_damaged)?;
+    }
+    Ok(())
+}
+
+fn read_item(Item { package, ranges, versions }: Item, advisory: &mut Advisory) -> Result<()> {
+    let Some(Package { ecosystem, name }) = package else { return Ok(()) };
+    let Some((origin, scheme)) = origins::named(&ecosystem) else {
+        advisory.leave_out_ecosystem(&ecosystem, &name);
+        return Ok(());
+    };
+    let entry = |bounds| Affected { origin: origin.clone(), name: name.clone(), bounds };
+    let mut entries = Vec::new();
+    for range in ranges.into_iter().flatten().filter(|it| it.kind != "GIT") {
+        entries.extend(spans(range.events, scheme)?.into_iter().map(entry));
+    }
+    let is_new =
+        |version: &String| entries.iter().all(|it| it.holds(scheme, version) != Some(true));
+    let others = Vec::from_iter(versions.into_iter().flatten().filter(is_new));
+    entries.extend(others.into_iter().map(|it| entry(vec![(Bound::Exactly, it)])));
+    if entries.is_empty() {
+        advisory.leave_out("they give commits or nothing in place of versions", &name);
+    }
+    entries.into_iter().try_for_each(|it| advisory.add(it))
+}
+
+/// The spans of versions between a range's events, which may come in any order.
+fn spans(events: Vec<Event>, scheme: Scheme) -> Result<Vec<Vec<(Bound, String)>>> {
+    let bounds = |Event { introduced, fixed, last_affected }| {
+        let all = [(Bound::From, introduced), (Bound::Before, fixed), (Bound::UpTo, last_affected)];
+        all.into_iter().filter_map(|(bound, version)| Some((bound, version?)))
+    };
+    let is_first = |it: &(Bound, String)| it.0 == Bound::From && it.1 == "0";
+    // At one version, a fix comes before a new flaw, and that before a last affected version.
+    let turn = |it: &(Bound, String)| (it.0 != Bound::Before, it.0 == Bound::UpTo);
+    let mut sorted = Vec::<(Bound, String)>::new();
+    for event in events.into_iter().flat_map(bounds) {
+        let is_later = |other: &(Bound, String)| {
+            let order = compare_versions(scheme, &other.1, &event.1);
+            let order = order.map(|it| it.then(turn(other).cmp(&turn(&event))));
+            is_first(&event) || !is_first(other) && order == Some(Ordering::Greater)
+        };
+        sorted.insert(
+            sorted.len() - sorted.iter().rev().take_while(|it| is_later(it)).count(),
+            event,
+        );
+    }
+    ensure!(sorted.iter().any(|it| it.0 == Bound::From), "a range has no `introduced`");
+    let (mut spans, mut open) = (Vec::new(), None);
+    for event in sorted {
+        if event.0 == Bound::From {
+            open.get_or_insert(Vec::from_iter(Some(event).filter(|it| !is_first(it))));
+        } else if let Some(start) = open.take() {
+            spans.push([start, vec![event]].concat());
+        }
+    }
+    spans.extend(open);
+    Ok(spans)
+}

@@ -1,0 +1,305 @@
+//! Lists the host's Maven, npm, PyPI and Go libraries, wherever it would look for a hash.
+//!
+//! A file's name says whether it can declare a library (`manifests`), hold files that do (`archives`),
+//! or be a program that names its modules (`go`). Only those are opened, and only when they have
+//! changed (`index`). The list goes to a file, so that it takes none of the agent's memory.
+
+mod archives;
+mod go;
+mod index;
+mod jars;
+mod manifests;
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use tallyproof_question::Ecosystem;
+
+use self::archives::Opener;
+use self::index::Index;
+use self::manifests::{MAX_MANIFEST_BYTES, Manifest};
+use super::Outcome;
+use super::cleared::{is_settled, now_s};
+use super::disks::Disks;
+use super::hash_index::stamp;
+use super::parts::walk_containers;
+use super::programs::{self, Reach, Wanted};
+use super::search::{Progress, Search};
+use super::skips::Skip;
+use super::walk::{Entry, Visitor, walk};
+use crate::{Limits, platform};
+
+/// A question that reads the list takes about twice this much memory.
+const MAX_LIST_BYTES: usize = 24 << 20;
+const MAX_PATH_BYTES: usize = 1024;
+const LIST: &str = "list";
+
+#[derive(Serialize, Deserialize)]
+pub struct Job {
+    pub limits: Limits,
+    /// Where the host's file system is.
+    pub root: PathBuf,
+    /// For the list, and for what scans keep for later ones.
+    pub directory: PathBuf,
+}
+
+/// What a scan says of the list that it has written.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Listed {
+    digest: [u8; 32],
+    /// Why the host may have more.
+    pub gap: Option<String>,
+    /// The CPU time that the scan would have taken if no file had changed.
+    pub walking: Duration,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Library<T = String> {
+    /// With a `!` after each archive that it is in.
+    pub path: T,
+    pub ecosystem: Ecosystem,
+    pub name: T,
+    pub version: Option<T>,
+}
+
+/// What one file holds. Paths are from that file on.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Contents {
+    libraries: Vec<Library>,
+    /// The first part that could not be read, and why.
+    gap: Option<(String, Unread)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+enum Unread {
+    Damaged,
+    TooDeep,
+    TooLarge,
+    /// It is encrypted, or packed in a way that no loader of libraries takes.
+    Sealed,
+}
+
+struct LibrarySearch<'a> {
+    progress: Progress<'a>,
+    job: &'a Job,
+    named: &'a [PathBuf],
+    disks: Disks,
+    changes: platform::Changes,
+    started_s: i64,
+    index: Index,
+    found: BTreeSet<Library>,
+    bytes: usize,
+    gap: Option<String>,
+    reading: Duration,
+}
+
+impl Library {
+    fn new(ecosystem: Ecosystem, name: &str, version: Option<&str>) -> Self {
+        let version = version.map(str::trim).filter(|it| !it.is_empty()).map(Into::into);
+        Self { path: String::new(), ecosystem, name: ecosystem.usual(name.trim()), version }
+    }
+}
+
+impl Job {
+    /// Open it as soon as a scan has ended. The next one puts another file in its place.
+    pub fn list(&self) -> PathBuf {
+        self.directory.join(LIST)
+    }
+}
+
+impl Listed {
+    /// The libraries in the bytes of [`Job::list`], unless those are not what the scan wrote.
+    pub fn libraries<'a>(
+        &self,
+        mut list: &'a [u8],
+    ) -> Option<impl Iterator<Item = Library<&'a str>> + use<'a>> {
+        (blake3::hash(list) == self.digest).then_some(std::iter::from_fn(move || {
+            let (library, rest) = postcard::take_from_bytes(list).ok()?;
+            list = rest;
+            Some(library)
+        }))
+    }
+}
+
+pub(super) fn search(job: &Job, mut progress: Progress) -> Result<Listed> {
+    let (limits, scope) = (&job.limits, &progress.scope.clone());
+    ensure!(scope.probes.makes(&job.directory), "cannot write to {}", job.directory.display());
+    let (named, disks) = Disks::within(limits, &mut progress);
+    let paths = [&named[..], &disks.tops].concat();
+    let (changes, found, bytes, gap, reading) = Default::default();
+    let (index, started_s) = (Index::open(&job.directory), now_s());
+    let mut search = LibrarySearch {
+        progress,
+        job,
+        named: &named,
+        disks,
+        changes,
+        started_s,
+        index,
+        found,
+        bytes,
+        gap,
+        reading,
+    };
+    let absent = walk(&paths, limits.max_file_bytes, &mut search);
+    search.progress.note_absent(&paths, &absent);
+    if limits.running_programs {
+        walk_containers(limits.hash_scope(), &named, limits.max_file_bytes, &mut search);
+        // A program goes on using a library that an upgrade has replaced.
+        programs::visit(scope, Wanted::ForHashes(&paths), Reach::Everywhere, &mut search);
+    }
+    let LibrarySearch { progress, index, found, gap, reading, .. } = search;
+    index.save(!progress.has_stopped);
+    let mut list = Vec::new();
+    found.into_iter().try_for_each(|it| postcard::to_io(&it, &mut list).map(drop))?;
+    replace(&job.list(), &list)
+        .with_context(|| format!("cannot write {}", job.list().display()))?;
+    let gap = match progress.outcome {
+        Outcome::Clean | Outcome::Found(_) => gap,
+        Outcome::OutOfTime => Some("the scan for libraries ran out of time".into()),
+        Outcome::OutsideLimits(path) => Some(format!("its limits may or may not take in {path}")),
+        Outcome::Unreadable(path) | Outcome::TooLarge(path) | Outcome::Undecided(path) => {
+            Some(format!("the scan for libraries cannot read {path}"))
+        }
+    };
+    let walking = platform::cpu_time().saturating_sub(reading);
+    Ok(Listed { digest: blake3::hash(&list).into(), gap, walking })
+}
+
+/// Writes nothing if the file has these bytes already, which spares a till's flash.
+fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    if fs::read(path).is_ok_and(|it| it == bytes) {
+        return Ok(());
+    }
+    let draft = path.with_extension("new");
+    fs::write(&draft, bytes)?;
+    fs::rename(draft, path)
+}
+
+impl Visitor for LibrarySearch<'_> {
+    fn leaves_out(&self, path: &Path) -> Option<Skip> {
+        let is_named = || self.named.iter().any(|it| path.starts_with(it));
+        let elsewhere = || self.disks.leaves_out(path).filter(|_| !is_named());
+        self.progress.scope.leaves_out(path).or_else(elsewhere)
+    }
+
+    fn hangs(&self, path: &Path) -> bool {
+        self.progress.scope.hangs(path)
+    }
+
+    fn visit(&mut self, file: &Entry) -> io::Result<()> {
+        self.examine(file).map(|outcome| self.progress.note(outcome))
+    }
+
+    fn skip(&mut self, path: &Path, skip: Skip) {
+        self.progress.skip(path, skip);
+    }
+
+    fn cannot_read(&mut self, path: &Path, error: io::Error) {
+        let is_usual = platform::is_locked_by_the_system(path, &error);
+        self.skip(path, if is_usual { Skip::LockedByTheSystem } else { Skip::Unreadable });
+    }
+
+    fn may_go_on(&mut self) -> bool {
+        self.progress.may_go_on()
+    }
+}
+
+impl<'a> Search<'a> for LibrarySearch<'a> {
+    fn progress(&mut self) -> &mut Progress<'a> {
+        &mut self.progress
+    }
+
+    fn examine(&mut self, entry: &Entry) -> io::Result<Outcome> {
+        let path = entry.name();
+        let name = manifests::names(&path).next().unwrap_or_default();
+        let manifest = Manifest::at(&path);
+        let is_of_interest = manifest.is_some()
+            || archives::is_named_so(name)
+            || platform::may_be_a_program(name, &entry.metadata);
+        if !is_of_interest || platform::is_stored_elsewhere(&entry.metadata) {
+            return Ok(Outcome::Clean);
+        }
+        let change = self.changes.last(&entry.path, entry.id);
+        let key = index::key(&stamp(&entry.path, &entry.metadata, change), &path);
+        let contents = match self.index.meet(&key) {
+            Some(known) => known.clone(),
+            None => {
+                let began = platform::cpu_time();
+                let read = self.read(entry, name, manifest);
+                self.reading += platform::cpu_time().saturating_sub(began);
+                let Some(contents) = read? else { return Ok(Outcome::OutOfTime) };
+                if is_settled(&entry.metadata, self.started_s) {
+                    self.index.put(key, contents.clone());
+                }
+                contents
+            }
+        };
+        self.add(entry, contents);
+        Ok(Outcome::Clean)
+    }
+}
+
+impl LibrarySearch<'_> {
+    /// `None` if the time ran out.
+    fn read(
+        &self,
+        entry: &Entry,
+        name: &str,
+        manifest: Option<Manifest>,
+    ) -> io::Result<Option<Contents>> {
+        let (file, metadata) = entry.open()?;
+        let only = |libraries| Ok(Some(Contents { libraries, gap: None }));
+        if let Some(manifest) = manifest {
+            let mut bytes = Vec::new();
+            file.take(MAX_MANIFEST_BYTES).read_to_end(&mut bytes)?;
+            return only(Vec::from_iter(manifest.library(&bytes)));
+        }
+        let mut start = Vec::new();
+        (&file).take(4).read_to_end(&mut start)?;
+        if !archives::is_named_so(name) && (start == b"\x7fELF" || start.starts_with(b"MZ")) {
+            return only(go::modules(file)?);
+        }
+        let memory = self.job.limits.max_memory_bytes / 4;
+        let may_go_on = || self.progress.budget.rest();
+        Opener::new(memory, &may_go_on).open(&rawzip::FileReader::from(file), metadata.len(), name)
+    }
+
+    fn add(&mut self, entry: &Entry, Contents { libraries, gap }: Contents) {
+        if libraries.is_empty() && gap.is_none() {
+            return;
+        }
+        let file = entry.shown(&self.progress.scope);
+        let whole = |inner: &str| {
+            let mut path = [&file, inner].concat();
+            path.truncate(path.floor_char_boundary(MAX_PATH_BYTES));
+            path
+        };
+        if let Some((inner, why)) = gap.filter(|_| self.gap.is_none()) {
+            let what = match why {
+                Unread::Damaged => "is damaged",
+                Unread::TooDeep => "is nested too deep",
+                Unread::TooLarge => "is too large",
+                Unread::Sealed => "is encrypted or oddly packed",
+            };
+            self.gap = Some(format!("an archive {what}: {}", whole(&inner)));
+        }
+        for library in libraries {
+            let library = Library { path: whole(&library.path), ..library };
+            let bytes = library.path.len()
+                + library.name.len()
+                + library.version.iter().map(String::len).sum::<usize>()
+                + 8;
+            if self.bytes + bytes > MAX_LIST_BYTES {
+                self.gap = Some("it has more libraries than the agent keeps".into());
+            } else if self.found.insert(library) {
+                self.bytes += bytes;
+            }
+        }
+    }
+}

@@ -1,0 +1,270 @@
+//! Lists of packages: which versions of which library, or of which release's package, are meant.
+
+use std::cmp::Ordering;
+use std::collections::BTreeSet;
+use std::fmt;
+
+use super::search::SEARCH_STEPS;
+use super::table::Key;
+use super::{List, ListKind, MAX_ENTRY_BYTES};
+use crate::ecosystem::{COMPARING_STEPS, folded};
+use crate::error::{Failure, Outcome};
+use crate::kind::Kind;
+use crate::marks::{Mark, member, text};
+use crate::meter::Meter;
+use crate::spelled::Spelled;
+use crate::value::Value;
+use crate::version::{self, UNREADABLE, without_epoch};
+use crate::{Ecosystem, LIBRARIES, SYSTEM_PACKAGES, Scheme, compare_versions};
+
+const NO_VERSION: Failure<'static> =
+    Failure::Incomplete(b"it has a listed library whose files do not say which version it is");
+const NO_RELEASE: Failure<'static> =
+    Failure::Incomplete(b"it has a listed package, and its os-release names no release");
+/// Reading one entry takes these.
+const READING_STEPS: usize = 20;
+
+/// One entry, such as `npm left-pad >=1.1.0 <1.3.0`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Affected {
+    pub origin: Origin,
+    pub name: String,
+    /// A version is meant if it is within all of them.
+    pub bounds: Vec<(Bound, String)>,
+}
+
+/// Whose package it is.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Origin {
+    /// `*`, where an advisory does not say.
+    Any,
+    Library(Ecosystem),
+    /// An `os.id`, a colon, and `*` or a release, which covers its point releases.
+    System(String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Bound {
+    From,
+    UpTo,
+    After,
+    Before,
+    Exactly,
+}
+
+impl Bound {
+    /// None is the start of a later one.
+    const SIGNS: [(Self, &str); 5] = [
+        (Self::From, ">="),
+        (Self::UpTo, "<="),
+        (Self::After, ">"),
+        (Self::Before, "<"),
+        (Self::Exactly, "="),
+    ];
+
+    /// The one that `text` starts with, and the rest of it.
+    pub fn starting(text: &str) -> Option<(Self, &str)> {
+        Self::SIGNS.into_iter().find_map(|(bound, sign)| Some((bound, text.strip_prefix(sign)?)))
+    }
+
+    fn test(self) -> fn(Ordering) -> bool {
+        match self {
+            Self::From => Ordering::is_ge,
+            Self::UpTo => Ordering::is_le,
+            Self::After => Ordering::is_gt,
+            Self::Before => Ordering::is_lt,
+            Self::Exactly => Ordering::is_eq,
+        }
+    }
+}
+
+impl Origin {
+    /// Whether it speaks of this release, as in `rhel:9.4`.
+    pub fn covers(&self, release: &str) -> bool {
+        let Self::System(own) = self else { return *self == Self::Any };
+        // SUSE's `15` is the one before `15.1`.
+        format!("{release}.0.").strip_prefix(own).is_some_and(|it| it.starts_with('.'))
+            || own.strip_suffix(":*") == release.split(':').next()
+    }
+}
+
+impl fmt::Display for Origin {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.write_str(match self {
+            Self::Any => "*",
+            Self::Library(ecosystem) => ecosystem.name(),
+            Self::System(release) => release,
+        })
+    }
+}
+
+impl fmt::Display for Affected {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "{} {}", self.origin, self.name)?;
+        let sign = |bound: Bound| Bound::SIGNS[bound as usize].1;
+        self.bounds
+            .iter()
+            .try_for_each(|(bound, version)| write!(out, " {}{version}", sign(*bound)))
+    }
+}
+
+impl Affected {
+    /// As it is displayed, or as `NAME@VERSION` of any origin.
+    pub fn parse(entry: &str) -> Option<Self> {
+        let is_plain = entry.bytes().all(|it| it == b' ' || it.is_ascii_graphic());
+        let mut words =
+            (is_plain && entry.len() <= MAX_ENTRY_BYTES).then(|| entry.split_whitespace())?;
+        let (first, name) = (words.next()?, words.next());
+        let Some(name) = name else {
+            let (name, version) = first.rsplit_once('@').filter(|it| !it.0.is_empty())?;
+            return Self::parse(&format!("* {name} ={version}"));
+        };
+        let origin = match Ecosystem::named(first) {
+            Some(ecosystem) => Origin::Library(ecosystem),
+            None if first == "*" => Origin::Any,
+            None => Origin::System(Some(first.to_ascii_lowercase()).filter(|it| it.contains(':'))?),
+        };
+        let bound = |word| {
+            let (bound, version) = Bound::starting(word)?;
+            let is_one = version.starts_with(char::is_alphanumeric)
+                && !version.contains(['*', ',', '|', '<', '>', '=']);
+            is_one.then(|| (bound, version.to_owned()))
+        };
+        let name = match &origin {
+            _ if name.contains(['<', '>', '=', '*']) => return None,
+            Origin::Library(ecosystem) => ecosystem.usual(name),
+            _ => name.into(),
+        };
+        Some(Self { origin, name, bounds: words.map(bound).collect::<Option<_>>()? })
+    }
+
+    /// Whether a whole version in this order is meant. `None` if it cannot be told.
+    pub fn holds(&self, scheme: Scheme, version: &str) -> Option<bool> {
+        let within = |(bound, limit): &(Bound, String)| {
+            // An rpm's advisory may leave its epoch out, where Debian's would mean 0 by that.
+            let bare = without_epoch(version.as_bytes()).and_then(|it| str::from_utf8(it).ok());
+            let is_left_out = scheme == Scheme::Rpm && without_epoch(limit.as_bytes()).is_none();
+            match compare_versions(scheme, bare.filter(|_| is_left_out).unwrap_or(version), limit) {
+                None if *bound == Bound::Exactly => Ok(version == limit),
+                order => order.map(bound.test()).ok_or(()),
+            }
+        };
+        every(self.bounds.iter().map(within)).ok()
+    }
+
+    pub(super) fn key(&self) -> Key {
+        format!("{}{self}", start_of_key(&self.name)).into_bytes().into()
+    }
+
+    fn has_version(&self, version: Option<Value<'_>>, meter: &Meter) -> Outcome<'static, bool> {
+        let Some(value @ Value::Marked(text, Mark::Version(rules))) = version else {
+            return if self.bounds.is_empty() { Ok(true) } else { Err(NO_VERSION) };
+        };
+        meter.spend_on_list((COMPARING_STEPS + text.len()) * self.bounds.len())?;
+        let text = str::from_utf8(text).unwrap_or_default();
+        let has_revisions = self.bounds.iter().all(|it| it.1.contains('-'));
+        match (rules.scheme, &self.origin) {
+            (Scheme::Library(_), _) => self.holds(rules.scheme, text).ok_or(UNREADABLE),
+            (_, Origin::System(_)) if has_revisions => {
+                self.holds(rules.scheme, text).ok_or(UNREADABLE)
+            }
+            // These may be upstream's versions, which are read as in a question.
+            _ => every(self.bounds.iter().map(|(bound, limit)| {
+                let limit = Spelled::new(limit);
+                version::are(bound.test(), value, Value::Spelled(&limit), meter).map_err(|it| {
+                    if let Failure::OverBudget = it { Failure::OverBudget } else { UNREADABLE }
+                })
+            })),
+        }
+    }
+}
+
+/// False if any is, and otherwise the first failure.
+fn every<E>(tests: impl Iterator<Item = Result<bool, E>>) -> Result<bool, E> {
+    let mut all = Ok(true);
+    for test in tests {
+        match test {
+            Ok(false) => return Ok(false),
+            test => all = all.and(test),
+        }
+    }
+    all
+}
+
+fn start_of_key(name: &str) -> String {
+    folded(name.rsplit(':').next().unwrap_or(name)) + "\0"
+}
+
+impl List<'_> {
+    /// The facts in which its packages can be. A list of another kind has none.
+    pub fn looked_for_in(self) -> Vec<&'static str> {
+        let entries = self.entries().take_while(|_| self.kind == ListKind::Packages);
+        let origins =
+            BTreeSet::from_iter(entries.filter_map(|it| Some(Affected::parse(&it)?.origin)));
+        let libraries = origins.iter().any(|it| !matches!(it, Origin::System(_)));
+        let system = origins.iter().any(|it| !matches!(it, Origin::Library(_)));
+        [libraries.then_some(LIBRARIES), system.then_some(SYSTEM_PACKAGES)]
+            .into_iter()
+            .flatten()
+            .collect()
+    }
+
+    /// For an item of `libraries` or `system_packages`. The key that it gives is of that item, with
+    /// its version and path, since those are what a responder needs of a hit.
+    pub(super) fn find_package(
+        &self,
+        package: Value<'_>,
+        meter: &Meter,
+    ) -> Outcome<'static, Option<Key>> {
+        let Some((ecosystem, name)) = text(package, "ecosystem").zip(text(package, "name")) else {
+            return Err(Failure::WrongType("in", Kind::Map, Some(Kind::List)));
+        };
+        let (library, mut entries) = (Ecosystem::named(ecosystem), self.named_like(name, meter)?);
+        entries.retain(|it| match library {
+            Some(library) => library.is_same(name, &it.name),
+            None => it.name.eq_ignore_ascii_case(name),
+        });
+        let is_of_this_system = |it: &Affected| matches!(&it.origin, Origin::System(own) if own.split_once(':').is_some_and(|it| it.0 == ecosystem && it.1 != "*"));
+        let lacks_release = entries.iter().any(is_of_this_system);
+        entries.retain(|it| match library {
+            Some(library) => [Origin::Any, Origin::Library(library)].contains(&it.origin),
+            None => it.origin.covers(ecosystem),
+        });
+        // A point release with long support has fixes of its own, which are numbered lower.
+        let closeness = |it: &Affected| {
+            if let Origin::System(own) = &it.origin {
+                own.matches('.').count() + usize::from(!own.ends_with('*'))
+            } else {
+                0
+            }
+        };
+        let closest = entries.iter().map(closeness).max().unwrap_or(0);
+        entries.retain(|it| [0, closest].contains(&closeness(it)));
+        let version = member(package, "version");
+        if every(entries.iter().map(|it| it.has_version(version, meter).map(|it| !it)))? {
+            return if lacks_release { Err(NO_RELEASE) } else { Ok(None) };
+        }
+        let words = ["name", "version", "path"].into_iter().filter_map(|it| text(package, it));
+        Ok(Some(Vec::from_iter(words).join(" ").into_bytes().into()))
+    }
+
+    /// An entry of this name, whatever its origin and versions.
+    pub(super) fn find_name(&self, name: &str, meter: &Meter) -> Outcome<'static, Option<Key>> {
+        let is_same = |it: &&Affected| match it.origin {
+            Origin::Library(ecosystem) => ecosystem.is_same(name, &it.name),
+            Origin::System(_) => it.name.eq_ignore_ascii_case(name),
+            Origin::Any => Ecosystem::ALL.iter().any(|any| any.is_same(name, &it.name)),
+        };
+        Ok(self.named_like(name, meter)?.iter().find(is_same).map(Affected::key))
+    }
+
+    fn named_like(&self, name: &str, meter: &Meter) -> Outcome<'static, Vec<Affected>> {
+        meter.spend_on_list(SEARCH_STEPS + name.len())?;
+        let start = start_of_key(name);
+        let read = |key: Key| {
+            meter.spend_on_list(READING_STEPS + key.len() / 4)?;
+            Affected::parse(&self.entry(&key)).ok_or(UNREADABLE)
+        };
+        self.searched.starting_with(start.as_bytes()).map(read).collect()
+    }
+}

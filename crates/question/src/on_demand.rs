@@ -1,0 +1,131 @@
+//! The facts that are put together for one question, since they are too large or too costly to
+//! keep ready: `libraries`, `system_packages` and each process's `deleted_libraries`.
+
+use crate::installed::VERSIONS;
+use crate::marks::{self, items, member, text};
+use crate::packed::extend::{Cell, Extended, ListWriter, write_map};
+use crate::seen::{may_notice, other_gaps};
+use crate::value::{Map, Value};
+use crate::{Covered, FACT_GAPS, Host, Question, Record, Rows, packed, shapes};
+
+pub const LIBRARIES: &str = "libraries";
+pub const SYSTEM_PACKAGES: &str = "system_packages";
+pub const DELETED_LIBRARIES: &str = "deleted_libraries";
+const PROCESSES: &str = "processes";
+
+/// Which of them a question reads.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Demand {
+    libraries: bool,
+    gaps: bool,
+    system_packages: bool,
+    deleted_libraries: bool,
+}
+
+impl Demand {
+    pub fn of(question: &Question) -> Self {
+        let names = |fact| question.names.iter().any(|it| it == fact);
+        Self {
+            libraries: names(LIBRARIES),
+            gaps: names(FACT_GAPS),
+            system_packages: names(SYSTEM_PACKAGES),
+            deleted_libraries: names(PROCESSES)
+                && question.needs_member(PROCESSES, DELETED_LIBRARIES),
+        }
+    }
+}
+
+impl Question {
+    /// Whether it reads this member of a list's items, or could tell that they have it.
+    pub(crate) fn needs_member(&self, list: &str, member: &str) -> bool {
+        self.reads(&format!("{list}.{member}")) || may_notice(&self.plan, member)
+    }
+
+    pub(crate) fn with_demanded(&self, host: &Host, record: Option<&dyn Record>) -> Host {
+        let (mut facts, mut gaps) = (Extended::new(host.facts(), 4), other_gaps(host));
+        let (had, demand) = (Value::Map(Map::Packed(host.facts())), self.demand);
+        let mut more_steps = host.more_steps();
+        let has_own = member(had, LIBRARIES).is_some();
+        if let Some(record) = record.filter(|_| (demand.libraries || demand.gaps) && !has_own) {
+            let out = facts.insert(LIBRARIES);
+            let start = out.len();
+            let is_needed = &|it: &str| it != "path" || self.needs_member(LIBRARIES, it);
+            let list = demand.libraries.then_some(&mut *out);
+            let covered = Rows::fill(list, shapes::of(LIBRARIES), is_needed, |rows| {
+                record.libraries(demand.libraries.then_some(rows))
+            });
+            more_steps += out.len() - start;
+            if covered == Covered::Nothing || !demand.libraries {
+                facts.remove(LIBRARIES);
+            }
+            if let Covered::Part(reason) = covered {
+                gaps.insert(LIBRARIES.into(), reason.into());
+                packed::write_value(&gaps.into(), facts.insert(FACT_GAPS));
+            }
+        }
+        if demand.system_packages {
+            facts.remove(SYSTEM_PACKAGES);
+            if let Some(release) = release(had).filter(|_| member(had, VERSIONS[0][0]).is_some()) {
+                let out = facts.insert(SYSTEM_PACKAGES);
+                let start = out.len();
+                write_system_packages(had, &release, out);
+                more_steps += out.len() - start;
+            }
+        }
+        if let Some((record, list)) =
+            record.zip(member(had, PROCESSES)).filter(|_| demand.deleted_libraries)
+        {
+            let mut all = packed::to_json(list);
+            record.add_deleted_libraries(all.as_array_mut().map_or(&mut [], Vec::as_mut_slice));
+            packed::write_value(&all, facts.insert(PROCESSES));
+        }
+        let mut packed = facts.finish();
+        marks::mark_demanded(&mut packed);
+        Host::with_more_steps(packed, more_steps)
+    }
+}
+
+/// Such as `debian:12`, or `arch` where there are no releases.
+fn release(facts: Value<'_>) -> Option<String> {
+    let os = member(facts, "os")?;
+    let id = text(os, "id")?.to_ascii_lowercase();
+    Some(match text(os, "version").filter(|it| !it.is_empty()) {
+        Some(version) => format!("{id}:{version}"),
+        None => id,
+    })
+}
+
+/// Every version of every source, and of each package that no source shares its name with.
+fn write_system_packages(facts: Value<'_>, release: &str, out: &mut Vec<u8>) {
+    let [built, sources] = VERSIONS.map(|names| names.map(|it| member(facts, it)));
+    let others = Vec::from_iter(items(member(facts, "other_packages")));
+    let mut list = ListWriter::new(out);
+    for ([oldest, newer], unless_in) in [(sources, None), (built, sources[0])] {
+        let Some(Value::Map(Map::Packed(oldest))) = oldest else { continue };
+        for (name, version) in (0..oldest.len()).map(|at| oldest.entry(at)) {
+            let name = str::from_utf8(name).unwrap_or_default();
+            if unless_in.is_some_and(|it| member(it, name).is_some()) {
+                continue;
+            }
+            let versions =
+                [version].into_iter().chain(items(newer.and_then(|it| member(it, name))));
+            for version in versions.filter_map(|it| str::from_utf8(it.text()?).ok()) {
+                let is_this = |it: &&Value<'_>| {
+                    text(**it, "name") == Some(name) && text(**it, "version") == Some(version)
+                };
+                let manager = others.iter().find(is_this).and_then(|it| text(*it, "manager"));
+                // A snap is not the distribution's, whatever its name.
+                let manager = manager.or(text(facts, "package_manager")).unwrap_or_default();
+                let ecosystem = if manager == "snap" { manager } else { release };
+                let members = [
+                    ("ecosystem", ecosystem),
+                    ("manager", manager),
+                    ("name", name),
+                    ("version", version),
+                ];
+                write_map(members.into_iter(), |it, out| Cell::Text(it).write(out), list.item());
+            }
+        }
+    }
+    list.finish();
+}

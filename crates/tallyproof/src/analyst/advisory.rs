@@ -1,0 +1,127 @@
+//! `tallyproof advisory`: from an advisory about packages to the hosts that have them.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use clap::{Args, Subcommand};
+use tallyproof_api::client::Client;
+use tallyproof_api::lists::{NamedList, NewFamily, NewList};
+use tallyproof_daemon::cli::Connection;
+use tallyproof_indicators::feed::{Wanted, origin_named};
+use tallyproof_question::list::{Affected, ListKind, Origin};
+
+use super::ask;
+use super::lists::{self, Asking};
+use super::terminal::{harmless, print};
+
+/// A question names its list up to four times.
+const MAX_STEM_BYTES: usize = 40;
+const MAX_DESCRIPTION_BYTES: usize = 200;
+
+/// Find the hosts that have a library or a package that an advisory names
+#[derive(Args)]
+#[command(after_help = "Examples:
+  tallyproof advisory check GHSA-jfh8-c2jp-5v3q.json
+  tallyproof advisory check DSA-5724-1.json USN-6859-1.json --name regresshion
+  tallyproof advisory check packages.csv --ecosystem npm")]
+pub struct Advisory {
+    #[command(subcommand)]
+    action: Action,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Subcommand)]
+enum Action {
+    /// Publish the files as one list, and ask which hosts are affected. It exits as `ask` does
+    Check(Check),
+}
+
+#[derive(Args)]
+struct Check {
+    /// OSV records in JSON or YAML, or tables of names and versions. `-` is standard input
+    #[arg(required = true, value_name = "FILE")]
+    files: Vec<PathBuf>,
+    /// The list's name [default: advisory_ and the first file's name]
+    #[arg(long)]
+    name: Option<String>,
+    /// Whose packages they are, where a table does not say: Maven, npm, PyPI, Go, or a release such
+    /// as Debian:12 [default: anyone's]
+    #[arg(long, value_parser = origin_named)]
+    ecosystem: Option<Origin>,
+    /// Leave out an entry that cannot be read, in place of refusing the file
+    #[arg(long)]
+    skip_damaged: bool,
+    /// Print the entries, and publish nothing. It needs no fleet
+    #[arg(long)]
+    dry_run: bool,
+    #[command(flatten)]
+    asking: Asking,
+}
+
+impl Advisory {
+    pub fn run(self) -> Result<ExitCode> {
+        let Action::Check(check) = self.action;
+        let entries = check.read()?;
+        if check.dry_run {
+            print(entries.iter().map(|it| harmless(it)))?;
+            return Ok(ExitCode::SUCCESS);
+        }
+        let (client, name) = (self.connection.client()?, check.name());
+        match check.publish(&client, &name, entries) {
+            Ok(()) => check.asking.check(&client, &name, None),
+            Err(error) => ask::refuse(&error, check.asking.json),
+        }
+    }
+}
+
+impl Check {
+    fn read(&self) -> Result<Vec<String>> {
+        let kind = Some(ListKind::Packages);
+        let wanted = Wanted { kind, skip_damaged: self.skip_damaged, ..Wanted::default() };
+        let mut all = BTreeSet::new();
+        for file in &self.files {
+            for entry in
+                lists::read_feed(file, &wanted)?.lists.into_iter().flat_map(|it| it.entries)
+            {
+                let mut entry =
+                    Affected::parse(&entry).context("an entry must be in its usual form")?;
+                if let (Origin::Any, Some(origin)) = (&entry.origin, &self.ecosystem) {
+                    entry.origin = origin.clone();
+                }
+                all.insert(entry.to_string());
+            }
+        }
+        Ok(all.into_iter().collect())
+    }
+
+    fn name(&self) -> String {
+        self.name.clone().unwrap_or_else(|| {
+            let stem =
+                self.files[0].file_stem().unwrap_or_default().to_string_lossy().to_lowercase();
+            let plain = |it: char| if it.is_ascii_alphanumeric() { it } else { '_' };
+            let others =
+                Some(self.files.len() - 1).filter(|it| *it > 0).map(|it| format!("_and_{it}"));
+            let stem = String::from_iter(stem.chars().take(MAX_STEM_BYTES).map(plain));
+            format!("advisory_{stem}{}", others.unwrap_or_default())
+        })
+    }
+
+    fn publish(&self, client: &Client, name: &str, entries: Vec<String>) -> Result<()> {
+        let files = self.files.iter().filter_map(|it| it.file_name()?.to_str());
+        let mut description = format!("From {}", Vec::from_iter(files).join(", "));
+        description.truncate(description.floor_char_boundary(MAX_DESCRIPTION_BYTES));
+        let (kind, description) = (ListKind::Packages, Some(description));
+        let list = NewList { kind, entries, description, owner: None, reading: None };
+        let earlier = lists::family(client, name)?;
+        let kept = earlier.iter().find(|it| it.list.kind == kind).map(|it| it.list.name.clone());
+        let own = kept.unwrap_or_else(|| lists::new_name(name, kind, earlier.is_empty()));
+        let new = NewFamily { lists: vec![NamedList { name: own, list }], adopt: false };
+        lists::publish(client, name, &new)?
+            .iter()
+            .for_each(|it| eprintln!("{}", lists::published(it)));
+        Ok(())
+    }
+}
