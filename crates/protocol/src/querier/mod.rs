@@ -10,6 +10,7 @@ mod coverage;
 mod fleet_state;
 mod health;
 mod late;
+mod lookup;
 mod overload;
 mod pace;
 mod paths;
@@ -34,6 +35,7 @@ use self::{
     blame::Accusations,
     fleet_state::FleetState,
     late::Listener,
+    lookup::Lookups,
     paths::Paths,
     pings::Pings,
     queue::{Queue, Request},
@@ -50,7 +52,7 @@ pub use self::{
     pace::Pace,
     paths::PathState,
     progress::Progress,
-    queue::Ticket,
+    queue::{Capacity, Ticket},
     scope::{Scope, Scoping, TooCostly},
     sweep::Timeline,
     takeover::{Claim, Copies, Reach},
@@ -70,6 +72,9 @@ pub struct Querier {
     next_ticket: Ticket,
     topology: Arc<Topology>,
     queue: Queue,
+    /// See [`Self::set_gathering`].
+    gathering: Duration,
+    lookups: Lookups,
     /// Oldest first.
     sweeps: Vec<OpenSweep>,
     /// The sweeps that are over, but still listen for late hosts.
@@ -123,6 +128,8 @@ impl Querier {
             next_ticket: Ticket(rng.random::<u32>().into()),
             topology,
             queue: Queue::default(),
+            gathering: Duration::ZERO,
+            lookups: Lookups::default(),
             sweeps: Vec::new(),
             closed: Vec::new(),
             fleet,
@@ -184,7 +191,7 @@ impl Querier {
         question: (Prompt, Scope),
         budget: Duration,
     ) -> Result<Ticket, Overloaded> {
-        (self.room(now) > 0).then_some(()).ok_or(Overloaded)?;
+        (self.room_for(now, &question.0) > 0).then_some(()).ok_or(Overloaded)?;
         self.enqueue((now, unix_ms), question, budget, Queue::push)
     }
 
@@ -213,20 +220,20 @@ impl Querier {
         let (ticket, deadline) = (self.next_ticket, now + budget.min(TUNING.sweep_lifetime));
         self.next_ticket.0 += 1;
         let came_alone = self.queue.len() == 0 && self.has_no_caller();
-        push(
-            &mut self.queue,
-            Request {
-                callers: vec![(ticket, unix_ms)],
-                prompt,
-                is_narrow: (1..scope.seats.len() / 2)
-                    .contains(&scope.seats.iter().filter(|it| !it.is_empty()).count()),
-                came_alone,
-                scope: scope.into(),
-                asked_at: now,
-                unix_ms,
-                deadline,
-            },
-        );
+        let request = Request {
+            callers: vec![(ticket, unix_ms)],
+            prompt,
+            is_narrow: (1..scope.seats.len() / 2)
+                .contains(&scope.seats.iter().filter(|it| !it.is_empty()).count()),
+            came_alone,
+            scope: scope.into(),
+            asked_at: now,
+            unix_ms,
+            deadline,
+        };
+        if let Some(request) = self.look_up(now, request) {
+            push(&mut self.queue, request);
+        }
         Ok(ticket)
     }
 
@@ -426,6 +433,7 @@ impl Querier {
         if sweep.awaited().is_empty() && !std::mem::replace(&mut sweep.is_accounted, true) {
             self.fleet.account(now, sweep);
         }
+        self.vouch(sweep);
         let mut given = 0;
         for index in 0..sweep.queries.len() {
             if !sweep.queries[index].is_answered
@@ -571,6 +579,7 @@ impl Querier {
             self.tell_of_moves((agent, &key, from), frame.peek::<(FromAgent, _)>()?.1, out);
             return Some(());
         }
+        self.take_for_lookup(now, frame, &message);
         let (id, _) = message.answers()?;
         let sweep =
             self.sweeps.iter_mut().chain(&mut self.closed).find(|it| it.signed.id() == id)?;
@@ -599,6 +608,7 @@ impl Node for Querier {
 
     fn wake(&mut self, now: Time, out: &mut Outbox) {
         while self.wake_at().is_some_and(|due| due <= now) {
+            self.wake_lookups(now, out).into_iter().for_each(|it| self.queue.push(it));
             if self.next_start().is_some_and(|start| start <= now) {
                 self.start_sweep(now);
                 self.copy_newest_sweep();
@@ -627,6 +637,7 @@ impl Node for Querier {
             .chain(self.queue.next_late(self.time_needed()))
             .chain(self.closed.iter().map(OpenSweep::listens_until))
             .chain(self.next_start())
+            .chain(self.lookups.wake_at())
             .min()
     }
 }

@@ -12,7 +12,7 @@ use super::{
     Querier,
     overload::{Extent, Stage},
     pace::{MODEST_WIDTH, Pace},
-    queue::{Request, Ticket},
+    queue::{Capacity, Request, Ticket},
     scope::Scope,
     sweep::{Busy, OpenSweep},
 };
@@ -37,7 +37,7 @@ impl Querier {
     /// gets those that have the most time left.
     pub(super) fn time_needed(&self) -> Duration {
         let limits = &self.fleet.limits;
-        let is_full = limits.is_narrowed() && self.queue.len() >= limits.width();
+        let is_full = self.queue.len() >= limits.width();
         TUNING.lag
             + TUNING.long_patience
             + if is_full { TUNING.wary_patience } else { Duration::ZERO }
@@ -45,8 +45,14 @@ impl Querier {
 
     /// How long the next sweep will keep the fleet busy.
     pub(super) fn sweep_time(&self) -> Duration {
-        let queries = self.queue.len().min(self.fleet.limits.width());
+        let queries = self.queue.len().min(self.capacity().queries);
         self.fleet.limits.spread(self.topology.hosts.len(), queries) + self.fleet.limits.busy_for
+    }
+
+    /// Has a sweep wait this long for a further question, for callers whose volleys do not reach the queue
+    /// in one instant. Otherwise the first of each would start alone, and keep the rest waiting.
+    pub fn set_gathering(&mut self, pause: Duration) {
+        self.gathering = pause;
     }
 
     pub fn pace(&self) -> Pace {
@@ -58,17 +64,20 @@ impl Querier {
         self.fleet.limits.set_pace(pace);
     }
 
-    /// About how many more questions could be started in time.
-    pub fn room(&self, now: Time) -> usize {
-        self.queue.room(self.sweeps_in_time(now), self.fleet.limits.width())
+    /// What the next sweep may carry.
+    pub fn capacity(&self) -> Capacity {
+        let form = self.fleet.form;
+        Capacity { form, queries: self.fleet.limits.width().min(form.max_queries()) }
+    }
+
+    /// About how many more questions like this one could be started in time.
+    pub(super) fn room_for(&self, now: Time, prompt: &Prompt) -> usize {
+        self.queue.room_for(prompt, self.sweeps_in_time(now), self.capacity())
     }
 
     /// Whether an asker with `held` questions in flight may add this one.
     pub fn is_fair_share(&self, now: Time, held: usize, prompt: &Prompt) -> bool {
-        is_fair_share(
-            held,
-            self.queue.room_for(prompt, self.sweeps_in_time(now), self.fleet.limits.width()),
-        )
+        is_fair_share(held, self.room_for(now, prompt))
     }
 
     /// The questions that have yet to start.
@@ -90,7 +99,7 @@ impl Querier {
     /// When the next sweep should start. `None` if there is nothing to ask, or the fleet is overloaded.
     pub(super) fn next_start(&self) -> Option<Time> {
         let idle_at = self.idle_sweep.or(self.recheck).map(|(due, _)| due);
-        let wanted = if self.queue.len() > 0 { Time::default() } else { idle_at? };
+        let wanted = self.queue.gathered_at(self.gathering).or(idle_at)?;
         // A few late stores do not hold up a question that is most likely about others.
         let matters = if self.queue.has_narrow() { Busy::Fleet } else { Busy::FewStores };
         let (limits, mut busy) =
@@ -123,9 +132,11 @@ impl Querier {
             return Some(wanted.max(tried_at));
         }
         // On a quiet fleet, a question should not wait for the one before it.
+        let is_light =
+            limits.is_light(self.topology.hosts.len(), last.queries.len().max(self.queue.len()));
+        let is_quick = limits.busy_for < last.median_trip + TUNING.short_patience;
         let is_quiet = busy.next().is_none()
-            && limits.is_light(self.topology.hosts.len(), last.queries.len().max(self.queue.len()))
-            && (limits.busy_for < last.median_trip + TUNING.short_patience || last.has_the_bulk());
+            && ((is_light && (is_quick || last.has_the_bulk())) || last.is_on_time);
         let all_started_at = last.started_at + last.spread;
         let held_until = all_started_at + LONGEST_HOLD;
         // A caller in a hurry cannot make sweeps come much faster than the fleet takes them.
@@ -146,7 +157,7 @@ impl Querier {
     pub(super) fn start_sweep(&mut self, now: Time) {
         let mut requests = match self.fleet.overload.needs_a_test(now) {
             true => Vec::from_iter(self.queue.take_newest()),
-            false => self.queue.take(self.fleet.limits.width()),
+            false => self.queue.take(self.capacity()),
         };
         let every = if self.idle_sweep.is_some() { TUNING.idle_sweep_every } else { RECHECK_EVERY };
         if let Some(timer) = self.idle_sweep.as_mut().or(self.recheck.as_mut()) {
