@@ -37,6 +37,7 @@ pub fn bound_s(fact: &str) -> u32 {
         "source_packages" | "newer_source_packages" => 60,
         "connections" | "sockets" | "local_sockets" => 60,
         "local_users" | "autostarts" => 120,
+        "ssh_keys" | "sudoers" | "preloads" | "kernel_modules" => 120,
         "seen" => tallyproof_history::MAX_AGE_S,
         "os" | "kernel" | "kernel_upstream" | "kernel_revision" => 120,
         "arch" | "hostname" | "booted_at" => 120,

@@ -36,7 +36,7 @@ pub use watch::{Watcher, watch};
 pub type Facts = BTreeMap<String, Fact>;
 
 /// The facts that an agent gathers by itself, and what each holds.
-pub const KNOWN: [(&str, &str); 32] = [
+pub const KNOWN: [(&str, &str); 36] = [
     ("os", "the operating system: os.id, os.version, os.name"),
     ("kernel", "the running kernel's release"),
     ("kernel_upstream", "the upstream release that it was built from, such as 6.1.76"),
@@ -74,6 +74,10 @@ pub const KNOWN: [(&str, &str); 32] = [
         "autostarts",
         "units, cron jobs, services and Run keys, each with kind, name, source and command",
     ),
+    ("ssh_keys", "authorized keys, each with user, fingerprint and path"),
+    ("sudoers", "the rules of sudo, each as one line"),
+    ("preloads", "the paths of the libraries in /etc/ld.so.preload"),
+    ("kernel_modules", "the names of the loaded modules"),
     ("osquery", "scheduled osquery queries, from name to rows"),
     ("signatures", "YARA rules that match, and recent Suricata alerts"),
     ("signature_files", "the files that the host's own YARA rules match, each with rule and path"),

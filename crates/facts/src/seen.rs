@@ -1,6 +1,7 @@
-//! `seen`, from the files that `tallyproof-recorder` keeps. They are read only for a question that
-//! needs them, so a record takes none of an idle agent's memory.
+//! What is read only for a question that needs it, and so costs an idle agent nothing: `seen`, from
+//! the files that `tallyproof-recorder` keeps, the list of libraries, and processes' deleted ones.
 
+use std::collections::BTreeSet;
 use std::fmt::from_fn;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -9,25 +10,46 @@ use std::{fs, io};
 use jiff::Timestamp;
 use serde_json::Value;
 use tallyproof_history::{Cause, Direction, Gap, Kind, Moment, Reading, Sighting, Tally};
-use tallyproof_question::{Cell, Covered, Record, Rows};
+use tallyproof_question::{Cell, Covered, DELETED_LIBRARIES, Record, Rows};
 
 use crate::patient::Patient;
+use crate::platform::deleted_libraries;
 use crate::{Config, Libraries};
 
 /// What to give [`Host::with_record`](tallyproof_question::Host::with_record).
 pub fn record(config: &Config, libraries: Option<Arc<Libraries>>) -> Arc<dyn Record> {
     // Earlier releases kept there the boots that the recorder had missed.
     _ = config.data_dir.as_ref().map(|it| fs::remove_file(it.join("boots.json")));
-    Arc::new(Recorded { directory: config.history.clone(), disk: Patient::default(), libraries })
+    Arc::new(Recorded {
+        root: config.root.clone(),
+        processes: Patient::default(),
+        directory: config.history.clone(),
+        disk: Patient::default(),
+        libraries,
+    })
 }
 
 struct Recorded {
+    root: PathBuf,
+    /// Reading a process's maps can wait for its memory.
+    processes: Patient<Vec<Option<BTreeSet<String>>>>,
     directory: PathBuf,
     disk: Patient<Reading>,
     libraries: Option<Arc<Libraries>>,
 }
 
 impl Record for Recorded {
+    fn add_deleted_libraries(&self, processes: &mut [Value]) {
+        let (root, pids) =
+            (self.root.clone(), Vec::from_iter(processes.iter().map(|it| it["pid"].as_u64())));
+        let read = move || Ok(pids.into_iter().map(|it| deleted_libraries(&root, it?)).collect());
+        for (process, paths) in
+            processes.iter_mut().zip(self.processes.wait_for(read).unwrap_or_default())
+        {
+            paths.into_iter().for_each(|it| process[DELETED_LIBRARIES] = Value::from_iter(it));
+        }
+    }
+
     fn libraries(&self, rows: Option<&mut Rows<'_>>) -> Covered {
         self.libraries.as_ref().map_or(Covered::Nothing, |it| it.read(rows))
     }
@@ -73,6 +95,11 @@ fn push(sighting: Sighting<'_>, tally: Tally, rows: &mut Rows<'_>) {
                 last_seen,
                 ("name", Some(Cell::Text(it.name))),
                 ("name_is_cut", it.name_is_cut.then_some(Cell::Json(&Value::Bool(true)))),
+                ("parent_name", it.parent.map(|it| Cell::Text(it.name))),
+                (
+                    "parent_name_is_cut",
+                    it.parent.filter(|it| it.is_cut).map(|_| Cell::Json(&Value::Bool(true))),
+                ),
                 ("path", it.path.map(Cell::Text)),
                 ("sha256", it.sha256.and(Some(Cell::Shown(&sha256)))),
                 times,

@@ -17,5 +17,5 @@ pub use clock::Moment;
 pub use coverage::{Cause, Gap, MAX_AGE_S, Occasion};
 pub use log::{KEPT_MS, Log};
 pub use reading::Reading;
-pub use sighting::{Connection, Direction, Kind, Process, Sighting, Tally};
+pub use sighting::{Connection, Direction, Kind, Parent, Process, Sighting, Tally};
 pub use strays::{Stray, Strays};

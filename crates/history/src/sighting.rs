@@ -30,6 +30,16 @@ pub struct Process<'a> {
     pub uid: u32,
     pub sha256: Option<[u8; 32]>,
     pub command: Option<&'a str>,
+    /// It follows the sighting's other bytes, where an earlier release does not look.
+    #[serde(skip)]
+    pub parent: Option<Parent<'a>>,
+}
+
+/// The name that a process's parent had when it was seen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Parent<'a> {
+    pub name: &'a str,
+    pub is_cut: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,11 +96,22 @@ impl<'a> Sighting<'a> {
     }
 
     pub(crate) fn key(&self) -> Box<[u8]> {
-        postcard::to_stdvec(self).expect("a sighting always encodes").as_slice().into()
+        let key = match self {
+            Self::Process(Process { parent: Some(parent), .. }) => {
+                postcard::to_stdvec(&(self, parent))
+            }
+            _ => postcard::to_stdvec(self),
+        };
+        key.expect("a sighting always encodes").as_slice().into()
     }
 
     pub(crate) fn from_key(key: &'a [u8]) -> Option<Self> {
-        postcard::from_bytes(key).ok()
+        Some(match postcard::take_from_bytes(key).ok()? {
+            (Self::Process(it), rest) => {
+                Self::Process(Process { parent: postcard::from_bytes(rest).ok(), ..it })
+            }
+            (other, _) => other,
+        })
     }
 }
 

@@ -43,7 +43,7 @@ pub struct Definition {
     /// SHA-256, SHA-1 or MD5 digests of whole files, in hex.
     pub hashes: Vec<String>,
     /// Paths from `/`, `~`, a Windows drive or a variable like `%APPDATA%`.
-    /// `*`, `?` and `[a-z]` match within one name.
+    /// `*`, `?` and `[a-z]` match within one name, and `**` any number of directories.
     pub paths: Vec<String>,
 }
 
@@ -111,7 +111,7 @@ mod tests {
             (serde_json::json!({"paths": ["tmp/x"]}), "full path"),
             (serde_json::json!({"paths": ["/"]}), "full path"),
             (serde_json::json!({"paths": ["/tmp/../etc/shadow"]}), "full path"),
-            (serde_json::json!({"paths": ["/opt/**/x"]}), "`**`"),
+            (serde_json::json!({"paths": ["/opt/**.js"]}), "`**`"),
             (serde_json::json!({"paths": ["/opt/<name>"]}), "placeholder"),
         ] {
             assert!(complaint(json).contains(reason), "{reason}");

@@ -11,6 +11,8 @@ use regex::{Captures, Regex};
 use crate::indicator::start_of;
 use crate::{platform, regex};
 
+/// Stands for any number of directories, or none.
+const ANY_DEPTH: &str = "**";
 /// How a pattern is held against a name or a path.
 pub const MATCHING: MatchOptions = MatchOptions {
     case_sensitive: platform::NAMES_HAVE_CASE,
@@ -91,6 +93,7 @@ const SETS: [(&str, &str); 8] = [
 static STARS: LazyLock<Regex> = LazyLock::new(|| regex(r"\*+"));
 
 /// A path to look for.
+#[derive(Clone)]
 pub struct Sought {
     /// `/` or a Windows drive.
     pub top: PathBuf,
@@ -98,9 +101,11 @@ pub struct Sought {
 }
 
 /// One name in a path. Brackets are read both as a set of characters and as themselves.
+#[derive(Clone, PartialEq)]
 pub struct Name {
     pub text: String,
     patterns: Vec<Pattern>,
+    pub is_any_depth: bool,
 }
 
 /// An account on the host.
@@ -126,8 +131,11 @@ fn tidied(written: &str) -> Result<String> {
         !tidy.contains(['\r', '\n']),
         "{shown:?} has a line end in it: give each path by itself"
     );
-    ensure!(!tidy.contains("**"), "{shown:?} has `**`: write `*` once for each level instead");
-    Ok(tidy.into())
+    ensure!(
+        tidy.split(['/', '\\']).all(|name| name == ANY_DEPTH || !name.contains(ANY_DEPTH)),
+        "{shown:?} has `**` within a name: write `/**/` for any depth, and `*` for any letters"
+    );
+    Ok(if tidy.starts_with(ANY_DEPTH) { format!("/{tidy}") } else { tidy.into() })
 }
 
 /// Fails unless its [`meanings`] are all that `written` may stand for.
@@ -232,12 +240,23 @@ impl Sought {
             "{shown:?} is not a file's full path: start it with `/`, `~` or a drive, as in `C:\\`, \
              and leave out `.` and `..`"
         );
-        Ok(Self { top: top.into(), names: names.into_iter().map(Name::new).collect() })
+        let mut names = Vec::from_iter(names.into_iter().map(Name::new));
+        names.dedup_by(|one, other| one.is_any_depth && other.is_any_depth);
+        // At the end it is anything at all in that directory.
+        names.last_mut().into_iter().for_each(|it| it.is_any_depth = false);
+        Ok(Self { top: top.into(), names })
+    }
+
+    /// The names before its first `**`, and those after. `None` if it has none.
+    pub fn at_any_depth(&self) -> Option<(&[Name], &[Name])> {
+        let at = self.names.iter().position(|it| it.is_any_depth)?;
+        Some((&self.names[..at], &self.names[at + 1..]))
     }
 }
 
 impl Name {
     fn new(text: &str) -> Self {
+        let is_any_depth = text == ANY_DEPTH;
         // Two placeholders in a row leave two stars, which `glob` reserves.
         let text = STARS.replace_all(text, "*").into_owned();
         let plain = String::from_iter(text.chars().map(|it| match it {
@@ -247,7 +266,7 @@ impl Name {
         let as_glob = SETS.iter().fold(text.clone(), |text, (from, to)| text.replace(from, to));
         let forms = BTreeSet::from([&text, &plain, &as_glob]);
         let patterns = forms.into_iter().filter_map(|it| Pattern::new(it).ok()).collect();
-        Self { text, patterns }
+        Self { text, patterns, is_any_depth }
     }
 
     pub fn is_wild(&self) -> bool {

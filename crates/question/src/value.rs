@@ -9,6 +9,8 @@ use crate::spelled::Spelled;
 use crate::version::Origin;
 
 #[derive(Clone, Copy, Debug)]
+// With a tag of one byte, values are copied in odd pieces, which makes an evaluation half as slow again.
+#[repr(u64)]
 pub enum Value<'a> {
     Null,
     Bool(bool),

@@ -29,7 +29,7 @@ struct file { struct path f_path; struct inode *f_inode; };
 struct mm_struct { unsigned long arg_start, arg_end; };
 typedef struct { __u32 val; } kuid_t;
 struct cred { kuid_t euid; };
-struct task_struct { struct mm_struct *mm; const struct cred *cred; };
+struct task_struct { struct mm_struct *mm; const struct cred *cred; struct task_struct *real_parent, *group_leader; char comm[16]; };
 struct linux_binprm { struct file *file; const char *filename; };
 #pragma clang attribute pop
 
@@ -55,6 +55,7 @@ struct process {
 	struct head head;
 	__u64 inode, size, changed_s;
 	__u32 changed_ns, device, pid, uid, called_bytes, path_bytes;
+	char parent_name[16];
 	// The name that it was called by, its path's parts from last to first, and its arguments.
 	char data[2 * PATH_BYTES + NAME_BYTES + COMMAND_BYTES];
 };
@@ -187,6 +188,8 @@ int on_exec(struct bpf_raw_tracepoint_args *context)
 	event->head = (struct head){ bpf_ktime_get_boot_ns(), PROCESS, 0 };
 	event->pid = bpf_get_current_pid_tgid() >> 32;
 	event->uid = BPF_CORE_READ(task, cred, euid.val);
+	event->parent_name[0] = 0;
+	BPF_CORE_READ_STR_INTO(&event->parent_name, task, real_parent, group_leader, comm);
 	event->called_bytes = called > 0 ? called : 0;
 	event->path_bytes = 0;
 

@@ -1,5 +1,6 @@
 //! Reads the events that `probes/probes.c` writes.
 
+use std::ffi::CStr;
 use std::net::Ipv6Addr;
 
 use nix::sys::stat::makedev;
@@ -42,6 +43,7 @@ struct Exec {
     uid: u32,
     called_bytes: u32,
     path_bytes: u32,
+    parent_name: [u8; 16],
 }
 
 #[derive(FromBytes)]
@@ -90,6 +92,9 @@ impl Head {
             name_is_cut: false,
             path: (!self.has(PATH_IS_CUT)).then(|| Vec::from_iter(parts.rsplit('\0')).join("/")),
             uid: exec.uid,
+            parent: CStr::from_bytes_until_nul(&exec.parent_name)
+                .ok()
+                .map(|it| it.to_string_lossy().into()),
             command: (!self.has(DATA_IS_CUT)).then(|| program::command(arguments)),
         };
         let file = FileVersion {

@@ -1,10 +1,11 @@
 //! One run of a program, as an event or `/proc` tells of it.
 
-use tallyproof_history::{Process, Sighting, Tally};
+use tallyproof_history::{Parent, Process, Sighting, Tally};
 use tallyproof_indicators::stamps::Stamp;
 
 /// As in `probes.c`. A longer command is left out, since a part of it would look like the whole.
 pub const MAX_COMMAND_BYTES: usize = 16 << 10;
+const KEPT_NAME_BYTES: usize = 15;
 
 pub struct Run {
     pub program: Program,
@@ -21,6 +22,8 @@ pub struct Program {
     pub path: Option<String>,
     pub uid: u32,
     pub command: Option<String>,
+    /// As much of its parent's name as the kernel keeps.
+    pub parent: Option<String>,
 }
 
 /// As much of a file's [`Stamp`] as the kernel's events give.
@@ -42,6 +45,10 @@ impl Program {
             uid: self.uid,
             sha256,
             command: self.command.as_deref(),
+            parent: self
+                .parent
+                .as_deref()
+                .map(|name| Parent { name, is_cut: name.len() >= KEPT_NAME_BYTES }),
         })
     }
 }

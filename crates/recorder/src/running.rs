@@ -82,7 +82,14 @@ fn read(pid: u32, since_boot_ms: i64) -> io::Result<Option<Run>> {
             ProcessName::Whole(name) => (name, false),
             ProcessName::Cut(name) => (name, true),
         };
+    let parent = match field("PPid:\t") {
+        "0" => Some(String::new()),
+        pid => fs::read(format!("/proc/{pid}/comm"))
+            .ok()
+            .map(|it| String::from_utf8_lossy(it.strip_suffix(b"\n").unwrap_or(&it)).into()),
+    };
     let program = Program {
+        parent,
         name,
         name_is_cut,
         path: link.map(|it| it.to_string_lossy().trim_end_matches(" (deleted)").into()),

@@ -81,9 +81,12 @@ impl ShowFacts {
             let all = question.is_none().then(|| libraries.to_json()).flatten();
             facts.extend(all.map(|it| (LIBRARIES.into(), it)));
         }
+        let record = tallyproof_facts::record(&settings.facts, libraries);
+        if let Some(Value::Array(processes)) = facts.get_mut("processes").filter(|_| self.json) {
+            record.add_deleted_libraries(processes);
+        }
         let text = match &question {
             Some(question) => {
-                let record = tallyproof_facts::record(&settings.facts, libraries);
                 let host = settings.host(facts).with_record(record);
                 let verdict = question.explain(&question.during(&host, self.since));
                 verdict.map_err(|cause| anyhow!("{cause}"))?.to_string()

@@ -63,6 +63,12 @@ pub fn configured(config: &Config) -> Vec<Source> {
         source("autostarts", autostarts::NAMES, 60, Autostarts::new(root())),
         source("dropped files", &[], 2, directory::Directory::new(config.directory.clone())),
     ];
+    #[cfg(target_os = "linux")]
+    {
+        use crate::platform::{Access, Loaded};
+        sources.push(source("keys and sudoers", Access::NAMES, 60, Access(root())));
+        sources.push(source("preloads and modules", Loaded::NAMES, 60, Loaded(root())));
+    }
     if let Some(config) = &config.osquery {
         let osquery =
             source("osquery", &["osquery"], tail::EVERY_S, osquery::Osquery::new(config, data_dir));

@@ -56,6 +56,7 @@ use self::budget::Budget;
 use self::collector::Collector;
 use self::files::Scope;
 use self::hangs::{Avoided, Probes};
+pub use self::programs::deleted_code;
 pub use self::rule_text::decode_rules;
 use self::search::Progress;
 use crate::platform::{self, limit_memory};

@@ -12,6 +12,7 @@ use std::{fs, io};
 use super::budget::Budget;
 use super::collector::Collector;
 use super::containers::{self, Contained};
+use super::disks::Disks;
 use super::files::Scope;
 use super::mounts::{Kind, Source};
 use super::moves::{Moves, Round};
@@ -34,6 +35,8 @@ struct Search<'a> {
     allowed: &'a [PathBuf],
     /// Each path as the indicator has it, with one of its meanings.
     rules: &'a [(&'a str, Sought)],
+    /// Rules that are alike up to a `**` share one walk. The first has them all here, and the others none.
+    fellows: &'a [Vec<usize>],
     /// The one that is looked for.
     rule: usize,
     /// Unless just one name is looked for, since a match could be moved from one to another.
@@ -112,8 +115,16 @@ fn search_with(
             unclear = unclear.then(Outcome::OutsideLimits(start_of(path).into()));
         }
         let all = all.unwrap_or_else(|_| Vec::from_iter(Sought::as_written(path)));
+        let all = all.into_iter().flat_map(|it| match it.names[0].is_any_depth {
+            // On Windows, `/**/` is on every disk.
+            true if it.top == Path::new("/") && !it.top.is_absolute() => {
+                let on = |top| Sought { top, ..it.clone() };
+                Disks::of(scope).tops.into_iter().map(on).collect()
+            }
+            _ => vec![it],
+        });
         // A path of another platform's form cannot exist here.
-        rules.extend(all.into_iter().filter(|it| it.top.is_absolute()).map(|it| (&**path, it)));
+        rules.extend(all.filter(|it| it.top.is_absolute()).map(|it| (&**path, it)));
     }
     let has_many_names =
         rules.len() > 1 || rules.iter().any(|it| it.1.names.iter().any(Name::is_wild));
@@ -121,7 +132,18 @@ fn search_with(
         let (moves, times) = (Moves::new(platform::max_watches()), new_times(&[]));
         RefCell::new(Watched { moves, times, sought: HashMap::new() })
     });
+    let mut fellows = vec![Vec::new(); rules.len()];
+    for (rule, (_, sought)) in rules.iter().enumerate() {
+        let start = sought.at_any_depth().map(|it| it.0);
+        let starts_alike = |(_, other): &(_, Sought)| {
+            start.is_some()
+                && other.top == sought.top
+                && other.at_any_depth().map(|it| it.0) == start
+        };
+        fellows[rules.iter().position(starts_alike).unwrap_or(rule)].push(rule);
+    }
     let search = Search {
+        fellows: &fellows,
         scope,
         budget,
         collector,
@@ -131,9 +153,12 @@ fn search_with(
         watched: watched.as_ref(),
         searched,
     };
-    let outcome = rules.iter().enumerate().fold(unclear, |outcome, (rule, (_, sought))| {
-        outcome.then(Search { rule, ..search }.under(&scope.locate(&sought.top), &sought.names))
-    });
+    let outcome = rules.iter().enumerate().filter(|it| !fellows[it.0].is_empty()).fold(
+        unclear,
+        |outcome, (rule, (_, sought))| {
+            outcome.then(Search { rule, ..search }.under(&scope.locate(&sought.top), &sought.names))
+        },
+    );
     let followed = match &watched {
         Some(watched) if outcome == Outcome::Clean => search.follow_moves(watched).and_then(|()| {
             let mut directories = watched.borrow().times.spot_checks();
@@ -234,6 +259,15 @@ impl Search<'_> {
             let (search, patterns) = (Search { rule, ..*self }, &all[all.len() - left..]);
             let outcome = match name {
                 None => search.under(directory, patterns),
+                Some(it) if patterns[0].is_any_depth => {
+                    let path = directory.join(it);
+                    let is_directory = self.scope.metadata(&path).is_ok_and(|it| it.is_dir());
+                    if !is_directory && !search.ends(patterns).any(|(_, rest)| rest[0].matches(it))
+                    {
+                        continue;
+                    }
+                    search.at_any_depth(&path, is_directory, patterns)
+                }
                 Some(it) if patterns[0].matches(it) => {
                     search.at(&directory.join(it), &patterns[1..])
                 }
@@ -264,7 +298,10 @@ impl Search<'_> {
     /// Takes a step unless an earlier tree had the very same.
     fn once(&self, place: &Path, patterns: &[Name], take: impl FnOnce() -> Outcome) -> Outcome {
         let Searched { in_earlier_trees, in_this_tree, links_followed } = self.searched;
-        let (rule, left) = (self.rules[self.rule].0, patterns.iter().map(|it| it.text.clone()));
+        let (rule, sought) = &self.rules[self.rule];
+        // Which rules share a walk depends on how it was come to.
+        let way = sought.names.iter().filter(|_| patterns.iter().any(|it| it.is_any_depth));
+        let (rule, left) = (*rule, way.chain(patterns).map(|it| it.text.clone()));
         let step = self.scope.mounts.source_of(place).map(|it| (it, rule.into(), left.collect()));
         if step.as_ref().is_some_and(|it| in_earlier_trees.contains(it)) {
             return self.skip(place, Skip::ReadElsewhere);
@@ -304,7 +341,12 @@ impl Search<'_> {
             return self.at(&directory.join(&pattern.text), rest);
         }
         if !self.allows(directory) {
-            return self.outside(directory);
+            let is_below = |it: &&PathBuf| {
+                pattern.is_any_depth && it.starts_with(directory) && *it != directory
+            };
+            let below = self.allowed.iter().filter(is_below);
+            return below
+                .fold(self.outside(directory), |all, it| all.then(self.under(it, patterns)));
         }
         let (mut outcome, mut has_stopped) = (Outcome::Clean, false);
         let list = || platform::list(directory, metadata.as_ref().and_then(platform::id));
@@ -314,7 +356,16 @@ impl Search<'_> {
             }
             let path = directory.join(&entry.name);
             let before = self.scope.metadata(&path);
+            let is_directory = before.as_ref().is_ok_and(|it| it.is_dir());
             let next = match rest {
+                _ if pattern.is_any_depth => match &before {
+                    // It could be a directory.
+                    Err(error) if !is_gone(error) && self.is_walked(&path).is_ok() => {
+                        self.skip(&path, Skip::Unreadable)
+                    }
+                    _ => Outcome::Clean,
+                }
+                .then(self.at_any_depth(&path, is_directory, patterns)),
                 [] if self.allows(&path) => self.found(&path),
                 _ => self.at(&path, rest),
             };
@@ -322,7 +373,9 @@ impl Search<'_> {
             // It may have been away for a moment, which shows only in the times of `directory`.
             if let Some(watched) = self.watched
                 && !rest.is_empty()
-                && before.as_ref().is_ok_and(|it| it.is_dir() || it.is_symlink())
+                && before
+                    .as_ref()
+                    .is_ok_and(|it| it.is_dir() || it.is_symlink() && !pattern.is_any_depth)
                 && !watched.borrow().times.has_noted(&path)
             {
                 watched.borrow_mut().times.note_steps(directory);
@@ -332,10 +385,49 @@ impl Search<'_> {
             let is_there = |it: io::Result<_>| {
                 it.map_or_else(|it| !is_gone(&it), |it| is_listed(entry.id, &path, &it))
             };
-            rest.is_empty() || (is_there(before) && is_there(self.scope.metadata(&path)))
+            let was_entered = is_directory || !pattern.is_any_depth;
+            rest.is_empty()
+                || is_there(before) && (!was_entered || is_there(self.scope.metadata(&path)))
         });
         let stop = if has_stopped { Outcome::OutOfTime } else { Outcome::Clean };
         outcome.then(listed.map_or_else(|error| self.failed(directory, error), |()| stop))
+    }
+
+    /// For each rule that the `**` at the start of `patterns` is of, the names after it.
+    fn ends<'p>(&'p self, patterns: &'p [Name]) -> impl Iterator<Item = (usize, &'p [Name])> {
+        let after_first = |rule: usize| Some((rule, self.rules[rule].1.at_any_depth()?.1));
+        let is_first = after_first(self.rule).is_some_and(|it| it.1.len() + 1 == patterns.len());
+        let shared = self.fellows[self.rule].iter().filter(move |_| is_first);
+        let others = shared.filter(|it| **it != self.rule).filter_map(move |it| after_first(*it));
+        [(self.rule, &patterns[1..])].into_iter().chain(others)
+    }
+
+    /// `**` may stand for the directories above `path`, and if that is one, for it too.
+    fn at_any_depth(&self, path: &Path, is_directory: bool, patterns: &[Name]) -> Outcome {
+        let name = path.file_name().unwrap_or_default();
+        let fitting = Vec::from_iter(self.ends(patterns).filter(|it| it.1[0].matches(name)));
+        if fitting.is_empty() && !is_directory {
+            return Outcome::Clean;
+        }
+        if let Some(skip) = self.scope.leaves_out(path) {
+            return self.skip(path, skip);
+        }
+        let here =
+            fitting.into_iter().map(|(rule, rest)| Search { rule, ..*self }.at(path, &rest[1..]));
+        match (here.fold(Outcome::Clean, Outcome::then), self.is_walked(path)) {
+            (here, _) if matches!(here, Outcome::Found(_)) || !is_directory => here,
+            (here, Ok(())) => here.then(self.under(path, patterns)),
+            (here, Err(skip)) => here.then(self.skip(path, skip)),
+        }
+    }
+
+    /// `**` follows no link, and enters no share and nothing that the kernel makes up.
+    fn is_walked(&self, directory: &Path) -> Result<(), Skip> {
+        match self.scope.mounts.at(directory).map(|it| &it.kind) {
+            Some(Kind::Share) => Err(Skip::NotLocal),
+            Some(Kind::MadeUp) => Err(Skip::NoContents),
+            _ => self.scope.leaves_out(directory).map_or(Ok(()), Err),
+        }
     }
 
     fn at(&self, path: &Path, rest: &[Name]) -> Outcome {

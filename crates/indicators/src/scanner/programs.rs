@@ -192,7 +192,7 @@ impl<V: Visitor> Programs<'_, V> {
 }
 
 /// The name under `map_files` and the path, if this line of `maps` is code from a file that has gone.
-fn deleted_code(line: &str) -> Option<(String, &str)> {
+pub fn deleted_code(line: &str) -> Option<(String, &str)> {
     let [range, permissions, _, _, _, path] = Vec::from_iter(line.splitn(6, ' '))[..] else {
         return None;
     };

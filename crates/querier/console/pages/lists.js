@@ -6,7 +6,7 @@ import { button, complaint, fill, form, h, link } from "../dom.js";
 import { moment, number } from "../format.js";
 import { confirmWithdrawal, monitorsNaming } from "../parts/readers.js";
 
-const KINDS = ["addresses", "domains", "hashes", "text"];
+const KINDS = ["addresses", "domains", "hashes", "text", "packages"];
 const WEEK_S = 604_800;
 const ENTRIES_SHOWN = 1000;
 
@@ -86,7 +86,7 @@ function publishing(onPublished) {
     submit.ariaBusy = "false";
   }
 
-  const anyKind = h("option", { value: "" }, "addresses, domains and hashes");
+  const anyKind = h("option", { value: "" }, "all but text");
   const pasted = { name: "pasted", rows: 5, placeholder: "203.0.113[.]0/24", spellcheck: "false" };
   const fields = form(
     ".stack",
@@ -98,7 +98,7 @@ function publishing(onPublished) {
     ),
     h(
       "div.fields",
-      h("label", "A file: text, CSV, STIX 2 or MISP", upload),
+      h("label", "A file: text, CSV, STIX 2, MISP or OSV", upload),
       h(
         "label",
         "What to take",
@@ -207,7 +207,8 @@ function card(list, onWithdrawn) {
   const { name, description, where } = list;
   const withdraw = async () =>
     (await confirmWithdrawal(`Withdraw ${name}?`, name)) && remove(path(name)).then(onWithdrawn);
-  const href = link("ask", { where, by: `hits(${where})`, since_s: WEEK_S });
+  const period = list.kind === "packages" ? {} : { since_s: WEEK_S };
+  const href = link("ask", { where, by: `hits(${where})`, ...period });
   const actions = [
     where && h("a.button", { href }, "Check the fleet"),
     button(".danger", "Withdraw", withdraw),

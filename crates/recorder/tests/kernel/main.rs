@@ -70,6 +70,17 @@ fn a_program_that_ends_at_once_is_recorded_whole() {
 }
 
 #[test]
+fn a_program_is_recorded_with_the_name_of_the_process_that_started_it() {
+    let Some(rig) = Rig::started() else { return };
+    rig.run(
+        "shutil.copy('/bin/true', 'tp-child'); shutil.copy('/bin/sh', 'a-parent-with-a-long-name')",
+    );
+    rig.run("subprocess.run(['./a-parent-with-a-long-name', '-c', './tp-child; true'])");
+    let show = |it: Process<'_>| format!("{:?}", it.parent.map(|it| (it.name, it.is_cut)));
+    comes_to(|| processes(&rig, show), expect([r#"Some(("a-parent-with-a", true))"#], None));
+}
+
+#[test]
 fn what_cannot_be_known_of_a_program_is_left_out_and_never_guessed() {
     let Some(rig) = Rig::started() else { return };
     rig.signal(Signal::SIGSTOP);

@@ -1,6 +1,7 @@
 //! The shipped program, driven from outside as an operator or an analyst would.
 
 mod access;
+mod advisories;
 mod asking;
 mod bad_disks;
 mod callers;

@@ -6,7 +6,7 @@ const ANY_ABC: &str = r#"rule Abc { condition: filesize == 3 and uint16be(0) == 
 
 /// After this, `contain DIRECTORY COMMANDS` starts a container whose root is there once the commands
 /// have run, and `sandbox COMMANDS` does so with the host's own root.
-const ENGINE: &str = r#"mkdir -p proc; mount --rbind /proc proc; rm -f ready; mkfifo ready; exec 3<>ready
+pub const ENGINE: &str = r#"mkdir -p proc; mount --rbind /proc proc; rm -f ready; mkfifo ready; exec 3<>ready
     contain() {
         mkdir -p $1
         unshare -m sh -ec "trap 'echo 1 >&3' EXIT; host=$PWD; mount --rbind $1 $1; cd $1; $2

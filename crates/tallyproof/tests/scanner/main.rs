@@ -1,9 +1,11 @@
 //! Real scans for indicators, through `tallyproof indicator try`, on a host that is a directory.
 
+mod any_depth;
 mod as_published;
 mod containers;
 mod disks;
 mod exclusions;
+mod libraries;
 mod mounts;
 mod preloads;
 

@@ -16,7 +16,7 @@ const MAX_USERS: usize = 10_000;
 pub struct User {
     pub name: String,
     #[serde(skip_serializing_if = "Option::is_none")]
-    uid: Option<u32>,
+    pub uid: Option<u32>,
     #[serde(skip_serializing_if = "Option::is_none")]
     gid: Option<u32>,
     pub home: String,

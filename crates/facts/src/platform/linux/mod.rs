@@ -1,9 +1,12 @@
 mod autostarts;
 mod contained;
+mod containers;
+mod deleted_libraries;
 mod host_paths;
 mod local_users;
 mod namespaces;
 mod packages;
+mod persistence;
 mod pids;
 mod process_name;
 mod processes;
@@ -24,8 +27,10 @@ use std::{fs, io};
 use nix::time::ClockId;
 
 pub use self::autostarts::Autostarts;
+pub use self::deleted_libraries::deleted_libraries;
 pub use self::local_users::local_users;
 pub use self::packages::{PACKAGES_EVERY_S, Packages};
+pub use self::persistence::{Access, Loaded};
 pub use self::process_name::Name as ProcessName;
 pub use self::processes::Processes;
 pub use self::program::may_hide_writes;

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use crate::sources::process_names::{NAME_BYTES, completed};
 
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Name {
     Whole(String),
     /// The kernel may have cut it, and nothing shows the rest.

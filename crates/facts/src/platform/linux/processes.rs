@@ -12,12 +12,17 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use jiff::Timestamp;
+use procfs::FromRead;
+use procfs::process::Stat;
 use serde_json::{Value, json};
 use tallyproof_question::Fact;
 
+use super::containers::container_of;
 use super::pids::{Census, CpuTime, HIDDEN, Pids, has_exited};
 use super::process_name::Name;
 use super::program::{Hashes, Program};
+use super::since_boot;
 use crate::Facts;
 use crate::program_hashes::{ONLY_WAIT, USUAL_WAIT};
 use crate::sources::processes::{MAX_BYTES_OF_ALL_COMMANDS, MAX_COMMAND_BYTES, MAX_PROCESSES};
@@ -36,6 +41,8 @@ pub struct Processes {
     /// `known` as a fact, cached until `known` changes.
     list: Option<Fact>,
     hashes: Hashes,
+    /// By the clock, which may be set at any time.
+    booted_at: Timestamp,
 }
 
 struct Process {
@@ -49,8 +56,18 @@ struct Process {
     program: Program,
     /// Whether `description` has the hash of `program`.
     has_hash: bool,
+    name: Option<Name>,
+    origin: Origin,
     /// `None` for a kernel thread.
     description: Option<Fact>,
+}
+
+/// Where a process comes from. Its files are read only when it is new, or runs another program.
+#[derive(Default)]
+struct Origin {
+    parent_name: Option<Name>,
+    started_at: Option<Timestamp>,
+    container: Option<String>,
 }
 
 impl Processes {
@@ -61,6 +78,7 @@ impl Processes {
             command_bytes: 0,
             list: None,
             hashes: Hashes::new(),
+            booted_at: booted_at(),
         }
     }
 
@@ -73,7 +91,8 @@ impl Processes {
         let directory = self.pids.proc.join(pid.to_string());
         let before = self.known.remove(&pid);
         self.command_bytes -= before.as_ref().map_or(0, |process| process.command_bytes);
-        let before = before.and_then(|process| process.description);
+        let (before, earlier) = before.map(|mut it| (it.description.take(), it)).unzip();
+        let before = before.flatten();
         let now = match describe(pid, &directory, inode, cpu) {
             Err(error) if has_exited(&error) => {
                 let device = |path| fs::metadata(path).ok().map(|it| it.dev());
@@ -84,7 +103,16 @@ impl Processes {
             }
             process => {
                 let (mut process, description) = process.with_context(cannot_read(&directory))?;
-                process.description = description.map(|it| process.with_hash(it, &mut self.hashes));
+                let place = |it: &Process| it.program.file().map(|it| it.place);
+                let is_same =
+                    |it: &Process| it.name == process.name && place(it) == place(&process);
+                process.origin =
+                    match earlier.filter(|it| is_same(it) && it.parent == process.parent) {
+                        Some(earlier) => earlier.origin,
+                        None if description.is_some() => self.origin_of(&directory),
+                        None => Origin::default(),
+                    };
+                process.description = description.map(|it| process.completed(it, &mut self.hashes));
                 self.command_bytes += process.command_bytes;
                 ensure!(self.command_bytes <= MAX_BYTES_OF_ALL_COMMANDS, "commands are too long");
                 self.known.entry(pid).or_insert(process).description.as_ref()
@@ -96,7 +124,38 @@ impl Processes {
         Ok(())
     }
 
+    fn origin_of(&self, directory: &Path) -> Origin {
+        let ticks = Stat::from_file(directory.join("stat")).ok().map(|it| it.starttime);
+        let start = |ticks| Duration::from_secs(ticks / procfs::ticks_per_second());
+        let started_at = ticks.and_then(|it| self.booted_at.checked_add(start(it)).ok());
+        Origin {
+            parent_name: None,
+            started_at,
+            container: container_of(&self.pids.proc, directory),
+        }
+    }
+
+    /// A parent may take another name while its child sleeps.
+    fn name_parents(&mut self) {
+        let none = Name::Whole(String::new());
+        let is_outdated = |(pid, process): (&u32, &Process)| {
+            let name = process.parent.and_then(|parent| match parent {
+                0 => Some(&none),
+                _ => self.known.get(&parent)?.name.as_ref(),
+            });
+            (name != process.origin.parent_name.as_ref()).then(|| (*pid, name.cloned()))
+        };
+        for (pid, name) in Vec::from_iter(self.known.iter().filter_map(is_outdated)) {
+            let Some(process) = self.known.get_mut(&pid) else { continue };
+            process.origin.parent_name = name;
+            process.complete_again(&mut self.hashes);
+        }
+    }
+
     fn update(&mut self) -> Result<()> {
+        if booted_at().duration_since(self.booted_at).abs().as_secs() > 1 {
+            (self.booted_at, self.known, self.list) = (booted_at(), BTreeMap::new(), None);
+        }
         // Every time: the last pid that was handed out proves nothing, since pids go round.
         let listed = self.pids.census().with_context(cannot_read(&self.pids.proc))?;
         self.describe_all(&listed)
@@ -166,8 +225,7 @@ impl Processes {
         for process in self.known.values_mut().filter(|it| !it.has_hash) {
             let Some(file) = process.program.file() else { continue };
             if self.hashes.of(file).is_some() {
-                let description = process.description.as_ref().map(Fact::to_json);
-                process.description = description.map(|it| process.with_hash(it, &mut self.hashes));
+                process.complete_again(&mut self.hashes);
                 self.list = None;
             }
         }
@@ -179,6 +237,9 @@ impl Processes {
         ensure!(!self.pids.are_hidden(), HIDDEN);
         self.update().inspect_err(|_| (self.known, self.list) = Default::default())?;
         self.add_hashes(for_hashes.saturating_sub(began.elapsed()));
+        if self.list.is_none() {
+            self.name_parents();
+        }
         let descriptions = self.known.values().filter_map(|it| it.description.as_ref());
         let list = self.list.get_or_insert_with(|| descriptions.collect());
         Ok(Facts::from([("processes".into(), list.clone())]))
@@ -196,8 +257,17 @@ impl Reader for Processes {
 }
 
 impl Process {
-    /// Adds its program's hash if that is known, and otherwise asks for it.
-    fn with_hash(&mut self, mut description: Value, hashes: &mut Hashes) -> Fact {
+    fn complete_again(&mut self, hashes: &mut Hashes) {
+        let description = self.description.as_ref().map(Fact::to_json);
+        self.description = description.map(|it| self.completed(it, hashes));
+    }
+
+    /// Adds its origin, and its program's hash if that is known. Otherwise it asks for the hash.
+    fn completed(&mut self, mut description: Value, hashes: &mut Hashes) -> Fact {
+        let Origin { parent_name, started_at, container } = &self.origin;
+        set_name(&mut description, "parent_name", parent_name.as_ref());
+        started_at.inspect(|it| description["started_at"] = it.to_string().into());
+        container.as_deref().inspect(|it| description["container"] = (*it).into());
         if let Some(hash) = self.program.file().and_then(|it| hashes.of(it)) {
             (description["sha256"], self.has_hash) = (hash.into(), true);
         }
@@ -205,7 +275,23 @@ impl Process {
     }
 }
 
-/// One process, without its program's hash.
+/// In whole seconds.
+fn booted_at() -> Timestamp {
+    let booted_at = Timestamp::now().saturating_sub(since_boot()).unwrap_or_default();
+    Timestamp::from_second(booted_at.as_second()).unwrap_or_default()
+}
+
+/// One that is not known is left out.
+fn set_name(description: &mut Value, key: &str, name: Option<&Name>) {
+    let (Some(members), is_cut) = (description.as_object_mut(), format!("{key}_is_cut")) else {
+        return;
+    };
+    members.retain(|it, _| it != key && *it != is_cut);
+    members.extend(name.map(|(Name::Whole(it) | Name::Cut(it))| (key.into(), it.as_str().into())));
+    members.extend(matches!(name, Some(Name::Cut(_))).then(|| (is_cut, true.into())));
+}
+
+/// One process, without its origin or its program's hash.
 pub fn identify(pids: &Pids, pid: u32) -> io::Result<Value> {
     Ok(describe(pid, &pids.proc.join(pid.to_string()), 0, pids.cpu_time(pid))?.1.into())
 }
@@ -231,19 +317,14 @@ fn describe(
     let is_kernel_thread = command.as_deref() == Some("") && (pid == 2 || parent == Some(2));
     let runs_nothing = is_kernel_thread || is_zombie && task == directory;
     let program = if runs_nothing { Program::None } else { Program::of(&task) };
+    let name = field("Name:\t").map(|name| Name::of(name, &arguments, directory));
     let description = (!is_kernel_thread).then(|| {
         let mut description = json!({
             "pid": pid,
             "parent": parent,
             "uid": number("Uid:", EFFECTIVE),
         });
-        match field("Name:\t").map(|name| Name::of(name, &arguments, directory)) {
-            Some(Name::Whole(name)) => description["name"] = name.into(),
-            Some(Name::Cut(name)) => {
-                (description["name"], description["name_is_cut"]) = (name.into(), true.into());
-            }
-            None => {}
-        }
+        set_name(&mut description, "name", name.as_ref());
         if let Some(command) = &command {
             description["command"] = command.as_str().into();
         }
@@ -259,6 +340,8 @@ fn describe(
         command_bytes,
         program,
         has_hash: false,
+        name,
+        origin: Origin::default(),
         description: None,
     };
     Ok((process, description))

@@ -43,6 +43,11 @@ pub fn since_boot() -> Duration {
     Duration::from_millis(winsafe::GetTickCount64())
 }
 
+/// They are not read here.
+pub fn deleted_libraries(_root: &Path, _pid: u64) -> Option<std::collections::BTreeSet<String>> {
+    None
+}
+
 /// Whoever may write a file may set its times.
 pub fn may_hide_writes(_file: &std::fs::File) -> bool {
     true

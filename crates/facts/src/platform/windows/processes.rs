@@ -34,7 +34,8 @@ impl Processes {
     }
 
     fn read_and_wait(&mut self, for_hashes: Duration) -> Result<Facts> {
-        let mut processes = Vec::from_iter(refresh(&mut self.system)?.processes().values());
+        let by_pid = refresh(&mut self.system)?.processes();
+        let mut processes = Vec::from_iter(by_pid.values());
         ensure!(!processes.is_empty(), "Windows lists no processes");
         ensure!(processes.len() <= MAX_PROCESSES, "there are over {MAX_PROCESSES} processes");
         processes.sort_by_key(|process| process.pid());
@@ -56,6 +57,16 @@ impl Processes {
         let mut command_bytes = 0;
         let described = processes.into_iter().map(|process| {
             let (mut description, is_kernel) = (identify(process), is_kernel(process));
+            // Windows keeps the pid of a parent that has ended, and may give it to a later process.
+            let parent = process.parent().and_then(|it| by_pid.get(&it));
+            let parent = parent.filter(|it| it.start_time() <= process.start_time());
+            description["parent_name"] =
+                parent.map(|it| it.name().to_string_lossy()).unwrap_or_default().into();
+            description["container"] = "".into();
+            let started_at = jiff::Timestamp::from_second(process.start_time() as i64).ok();
+            if let Some(time) = started_at.filter(|it| !it.is_zero()) {
+                description["started_at"] = time.to_string().into();
+            }
             let command = process.cmd().join(" ".as_ref());
             if command.len() < MAX_COMMAND_BYTES && (is_kernel || !command.is_empty()) {
                 command_bytes += command.len();

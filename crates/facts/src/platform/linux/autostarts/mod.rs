@@ -1,7 +1,7 @@
 //! What Linux starts by itself. The files are parsed again only once one of them has changed.
 
 mod cron;
-mod files;
+pub mod files;
 mod syntax;
 mod unit_names;
 mod unit_users;

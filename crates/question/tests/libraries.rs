@@ -1,0 +1,176 @@
+//! Libraries and lists of packages: names, versions, releases, and what a host may not deny.
+
+use proptest::prelude::*;
+use serde_json::{Value, json};
+use tallyproof_question::list::{List, ListKind, encode};
+use tallyproof_question::{Ecosystem, Host, Question, lint};
+
+const LOG4J: &str = "org.apache.logging.log4j:log4j-core";
+const ANY_LISTED: &str =
+    "libraries.exists(l, l in lists.a) || system_packages.exists(p, p in lists.a)";
+
+fn host(facts: Value) -> Host {
+    Host::new("h", "s", "r", facts.as_object().unwrap().clone())
+}
+
+fn with_library(ecosystem: &str, name: &str, version: Option<&str>) -> Host {
+    let mut library = json!({"ecosystem": ecosystem, "name": name, "path": "/opt/a"});
+    version.inspect(|it| library["version"] = (*it).into());
+    host(json!({"libraries": [library], "os": {"id": "debian", "version": "12"}, "packages": {}}))
+}
+
+fn with_source(release: (&str, &str), manager: &str, name: &str, version: &str) -> Host {
+    host(json!({
+        "libraries": [], "os": {"id": release.0, "version": release.1}, "package_manager": manager,
+        "packages": {format!("{name}-server"): version}, "source_packages": {name: version},
+    }))
+}
+
+/// `None` if it fails.
+fn verdict(expression: &str, host: &Host, kind: ListKind, entries: &[&str]) -> Option<bool> {
+    let (question, bytes) =
+        (Question::compile(expression).unwrap(), encode(kind, entries).unwrap().bytes);
+    question.evaluate_with(&question.during(host, None), &[("a", List::open(&bytes).unwrap())]).ok()
+}
+
+fn is_listed(host: &Host, entries: &[&str]) -> Option<bool> {
+    verdict(ANY_LISTED, host, ListKind::Packages, entries)
+}
+
+fn holds(test: &str, host: &Host) -> Option<bool> {
+    verdict(&format!("libraries.exists(l, {test})"), host, ListKind::Text, &["x"])
+}
+
+#[test]
+fn a_librarys_version_compares_in_its_ecosystems_order() {
+    for (ecosystem, ascending) in [
+        (
+            "Maven",
+            &["2.0-alpha1", "2.0-beta9", "2.0-rc1", "2.0.0", "2.0-sp1", "2.9.1", "2.14.1"][..],
+        ),
+        ("npm", &["1.0.0-2", "1.0.0-10", "1.0.0-beta.2", "1.0.0-beta.11", "1.0.0", "1.10.0"]),
+        ("PyPI", &["1.0.dev1", "1.0a1", "1.0rc1", "1.0.0", "1.0.post1", "1.10.0"]),
+        ("Go", &["0.0.0-20200101000000-abcdefabcdef", "0.1.0", "1.21.0-rc.2", "1.21.0"]),
+    ] {
+        for (at, own) in ascending.iter().enumerate() {
+            for (other, asked) in ascending.iter().enumerate() {
+                let host = with_library(ecosystem, "a", Some(own));
+                let found =
+                    ["<", "=="].map(|it| holds(&format!("l.version {it} '{asked}'"), &host));
+                assert_eq!(found, [Some(at < other), Some(at == other)], "{own} {asked}");
+            }
+        }
+    }
+    assert_eq!(
+        holds("l.version == '2.1.0'", &with_library("PyPI", "a", Some("2.1.0+cpu"))),
+        Some(true)
+    );
+    assert_eq!(
+        holds("l.version == '2.x'", &with_library("Maven", "a", Some("2.14.1"))),
+        Some(true)
+    );
+    assert_eq!(holds("l.version == '2.14'", &with_library("Maven", "a", Some("2.14.1"))), None);
+    assert!(lint("libraries.exists(l, l.version < '2.17.1')").warnings.is_empty());
+}
+
+#[test]
+fn a_library_is_found_by_any_spelling_of_its_name() {
+    for (ecosystem, own, asked, is_same) in [
+        ("Maven", LOG4J, "log4j-core", true),
+        ("Maven", "log4j-core", LOG4J, true),
+        ("Maven", LOG4J, "other.group:log4j-core", false),
+        ("PyPI", "ruamel-yaml", "Ruamel.YAML", true),
+        ("npm", "left-pad", "left_pad", false),
+    ] {
+        let host = with_library(ecosystem, own, Some("1.0.0"));
+        let in_texts =
+            verdict("libraries.exists(l, l.name in lists.a)", &host, ListKind::Text, &[asked]);
+        let found = [
+            holds(&format!("l.name == '{asked}'"), &host),
+            in_texts,
+            is_listed(&host, &[&format!("{asked}@1.0.0")]),
+        ];
+        assert_eq!(found, [Some(is_same); 3], "{own} {asked}");
+    }
+}
+
+#[test]
+fn a_library_of_unknown_version_fails_only_the_questions_that_name_it() {
+    let (unknown, range) =
+        (with_library("Maven", LOG4J, None), format!("Maven {LOG4J} >=2.4 <2.15.0"));
+    assert_eq!(is_listed(&unknown, &[&range]), None);
+    assert_eq!(is_listed(&unknown, &[&format!("Maven {LOG4J}")]), Some(true));
+    assert_eq!(is_listed(&unknown, &["Maven a:b <2", "npm log4j-core <3"]), Some(false));
+    for (version, is_affected) in [("2.3", false), ("2.4", true), ("2.14.1", true), ("2.15", false)]
+    {
+        assert_eq!(
+            is_listed(&with_library("Maven", LOG4J, Some(version)), &[&range]),
+            Some(is_affected)
+        );
+    }
+}
+
+#[test]
+fn a_system_package_is_judged_by_the_entries_for_its_hosts_own_release() {
+    let entries = [
+        "debian:12 openssh <1:9.2p1-2+deb12u3",
+        "debian:13 xz-utils <5.6.1+really5.4.5-1",
+        "ubuntu:22.04 openssh <1:8.9p1-3ubuntu0.10",
+        "rhel:9 openssh-server <0:8.7p1-38.el9_4.1",
+        "rhel:9.2 openssh-server <0:8.7p1-30.el9_2.4",
+        "sles:15.0 bash <4.4-9.1",
+        "* zlib =1.2.13",
+    ];
+    for (release, manager, name, version, expected) in [
+        (("debian", "12"), "dpkg", "openssh", "1:9.2p1-2+deb12u2", Some(true)),
+        (("debian", "12"), "dpkg", "openssh", "1:9.2p1-2+deb12u3", Some(false)),
+        (("debian", "11"), "dpkg", "openssh", "1:8.4p1-5", Some(false)),
+        (("debian", ""), "dpkg", "openssh", "1:9.2p1-1", None),
+        (("debian", "13"), "dpkg", "xz-utils", "5.6.0-0.2", Some(true)),
+        (("debian", "13"), "dpkg", "xz-utils", "5.6.1+really5.4.5-1", Some(false)),
+        (("ubuntu", "22.04"), "dpkg", "openssh", "1:8.9p1-3ubuntu0.7", Some(true)),
+        (("ubuntu", "22.04"), "dpkg", "openssh", "1:8.9p1-3ubuntu0.11", Some(false)),
+        (("rhel", "9.4"), "rpm", "openssh", "8.7p1-38.el9", Some(true)),
+        (("rhel", "9.2"), "rpm", "openssh", "8.7p1-30.el9_2.4", Some(false)),
+        (("sles", "15"), "rpm", "bash", "2:4.4-8.1", Some(true)),
+        (("debian", "12"), "dpkg", "zlib", "1:1.2.13.dfsg-1", Some(true)),
+    ] {
+        assert_eq!(
+            is_listed(&with_source(release, manager, name, version), &entries),
+            expected,
+            "{release:?} {version}"
+        );
+    }
+}
+
+#[test]
+fn a_host_that_lists_no_libraries_or_only_some_never_denies_one() {
+    let facts = json!({"os": {"id": "debian", "version": "12"}, "packages": {}});
+    assert_eq!(is_listed(&host(facts.clone()), &["a@1.0.0"]), None);
+    let mut partial = facts;
+    partial["libraries"] =
+        json!([{"ecosystem": "npm", "name": "a", "version": "1.0.0", "path": "/a"}]);
+    partial["fact_gaps"] = json!({"libraries": "an archive is damaged"});
+    assert_eq!(
+        ["a@1.0.0", "b@1.0.0"].map(|it| is_listed(&host(partial.clone()), &[it])),
+        [Some(true), None]
+    );
+}
+
+#[test]
+fn an_entry_that_could_match_nothing_is_refused_from_a_list_of_packages() {
+    for entry in ["left-pad", "crates.io a =1", "npm a 1.0", "npm a >=", "npm a ^1.0", "npm a =1,2"]
+    {
+        assert!(encode(ListKind::Packages, &[entry]).is_err(), "{entry}");
+    }
+}
+
+proptest! {
+    #[test]
+    fn any_two_library_versions_compare_without_a_panic(one in "[0-9a-cr.+_!-]{0,12}", other in "\\PC{0,6}|[0-9a.-]{0,30}") {
+        for ecosystem in Ecosystem::ALL {
+            ecosystem.order(&one, &other);
+            prop_assert!(ecosystem.order(&other, &other).is_none_or(|it| it.is_eq()));
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! From an advisory's file to the real agents that have its libraries, until none has.
+
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use tallyproof_agent::AgentConfig;
+
+use crate::rig::{Rig, eventually};
+
+const QUESTION: &str = "libraries.exists(l, l in lists.advisory_worm)";
+
+fn install(rig: &Rig, host: &str, version: &str) {
+    let directory = rig.path(host).join("files/node_modules/left-pad");
+    fs::create_dir_all(&directory).unwrap();
+    fs::write(
+        directory.join("package.json"),
+        json!({"name": "left-pad", "version": version}).to_string(),
+    )
+    .unwrap();
+}
+
+#[test]
+fn an_advisory_finds_a_library_with_its_path_and_a_host_with_a_gap_never_says_no() {
+    let mut rig = Rig::start(3, 1, 3);
+    install(&rig, "h0", "1.1.5");
+    install(&rig, "h1", "1.3.0");
+    fs::write(rig.path("h2/files/app.jar"), "PK\x03\x04 and no more").unwrap();
+    rig.set_facts("h2", json!({"libraries": []}));
+    fs::write(rig.path("worm.csv"), "Package,Version\nleft-pad,\">= 1.1, < 1.3\"\n").unwrap();
+    let check = ["advisory", "check", "worm.csv", "--ecosystem", "npm"];
+    let run = |more: &[&str]| rig.command(&[&check, more].concat()).output().unwrap().stdout;
+    eventually("the match is shown with its path", || {
+        let shown = String::from_utf8(run(&[])).unwrap();
+        shown.contains("h0  left-pad 1.1.5 /")
+            && shown.contains("h0/files/node_modules/left-pad/package.json")
+    });
+    eventually("every host is heard", || {
+        let answer: Value = serde_json::from_slice(&run(&["--json"])).unwrap();
+        assert!(answer["complement"].as_u64() <= Some(1), "{answer}");
+        (&answer["hosts"], &answer["complement"], &answer["failed_count"])
+            == (&json!(["h0"]), &json!(1), &json!(1))
+    });
+    assert!(rig.run(&["host", "why", "h2", QUESTION]).contains("an archive is damaged"));
+
+    // A list that has been tampered with is no list, and a later scan sees the fix.
+    fs::write(rig.path("h0/data/libraries/list"), "").unwrap();
+    assert!(rig.run(&["host", "why", "h0", QUESTION]).contains("cannot be read"));
+    let path = rig.path("h0/agent.toml");
+    let mut config = AgentConfig::load(&path).unwrap();
+    config.facts.indicators.interval_s = 1;
+    config.save(&path).unwrap();
+    rig.stop("h0", Signal::TERM);
+    rig.launch("h0");
+    eventually("h0 matches again", || rig.ask(QUESTION).1["hosts"] == json!(["h0"]));
+    install(&rig, "h0", "1.3.0");
+    eventually("h0 is mended", || rig.ask(QUESTION).1["complement"] == 2);
+}
