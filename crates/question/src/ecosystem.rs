@@ -51,7 +51,9 @@ impl Ecosystem {
         let [installed, asked] = [installed, asked].map(|it| Some(it).filter(is_readable));
         let (installed, asked) = (installed?, asked?);
         match self {
-            Self::Maven => maven_version::compare_version(installed, asked).ok(),
+            Self::Maven => {
+                maven_version::compare_version(&hyphenated(installed), &hyphenated(asked)).ok()
+            }
             Self::Npm | Self::Go => Some(semantic(installed)?.cmp_precedence(&semantic(asked)?)),
             Self::PyPI => {
                 let [installed, asked] = [installed, asked].map(str::parse::<pep440_rs::Version>);
@@ -74,6 +76,22 @@ fn letters(name: &str) -> impl Iterator<Item = char> {
     let all = name.chars().map(|it| if "_.".contains(it) { '-' } else { it.to_ascii_lowercase() });
     let mut last = '\0';
     all.filter(move |&it| std::mem::replace(&mut last, it) != '-' || it != '-')
+}
+
+/// Since 3.8.7, Maven orders `2.0.RC1` as `2.0-RC1`. The library has the order from before that.
+fn hyphenated(version: &str) -> String {
+    let is_before_a_qualifier = |rest: &str| {
+        let after = rest.trim_start_matches(|it: char| it.is_ascii_alphabetic());
+        after.len() < rest.len() && !after.starts_with(['.', '-'])
+    };
+    let letters = version.char_indices();
+    letters
+        .map(
+            |(at, it)| {
+                if it == '.' && is_before_a_qualifier(&version[at + 1..]) { '-' } else { it }
+            },
+        )
+        .collect()
 }
 
 /// It may start with `v`, and leave out its last numbers.

@@ -106,6 +106,14 @@ impl FeedLists {
 
     /// For a table that has packages, and may have indicators in its other columns.
     fn with(mut self, packages: Result<Self>) -> Result<Self> {
+        // A name may look like a domain, and a version like an address.
+        let lists = packages.iter().flat_map(|it| &it.lists);
+        let words = lists
+            .flat_map(|it| &it.entries)
+            .flat_map(|it| it.split([' ', '<', '>', '=', ':', '/']));
+        let words = HashSet::<_>::from_iter(words.map(str::to_lowercase));
+        self.lists.iter_mut().for_each(|list| list.entries.retain(|it| !words.contains(it)));
+        self.lists.retain(|it| !it.entries.is_empty());
         match packages {
             _ if self.lists.is_empty() => return packages,
             Ok(Self { lists, remarks, .. }) => {

@@ -64,11 +64,21 @@ pub async fn check(ledger: &Ledger, question: &Question) -> Result<(), Refusal> 
     Ok(())
 }
 
-/// Says, for each indicator that the questions read, what a host's no covers.
+/// Says, for each indicator that the questions read and for libraries, what a host's no covers.
 pub fn scanned(ledger: &Ledger, questions: &[Question]) -> Vec<String> {
     let names = questions.iter().filter_map(|it| it.keys_of(VERDICTS)).flatten();
     let published = |name| tables::get::<Published>(ledger, INDICATORS, name).ok().flatten();
-    BTreeSet::from_iter(names).into_iter().filter_map(published).map(|it| it.covers()).collect()
+    let covers = BTreeSet::from_iter(names).into_iter().filter_map(published).map(|it| it.covers());
+    let libraries = questions.iter().any(reads_libraries).then(|| {
+        "By default, hosts look for libraries on every local disk and in running containers. \
+         `library_scan.covers` gives each host's own limits."
+            .into()
+    });
+    covers.chain(libraries).collect()
+}
+
+fn reads_libraries(question: &Question) -> bool {
+    question.facts().any(|it| it == LIBRARIES)
 }
 
 /// It errs towards yes.
@@ -76,14 +86,20 @@ pub fn are_read_by(prompt: &Prompt) -> bool {
     prompt.options.group_by.iter().chain([&prompt.expression]).any(|it| it.contains(VERDICTS))
 }
 
-/// Says what the failures in an answer about indicators mean.
+/// Says what the failures in an answer about indicators or libraries mean.
 pub fn warning(answer: &Answer) -> Option<String> {
     let failed = answer.failed_count;
-    if failed == 0 || !answer.expression.contains(VERDICTS) {
+    if failed == 0 || ![VERDICTS, LIBRARIES].iter().any(|it| answer.expression.contains(it)) {
         return None;
     }
     let question = Question::compile(&answer.expression).ok()?;
-    let first = *question.keys_of(VERDICTS)?.first()?;
+    let Some(&first) = question.keys_of(VERDICTS)?.first() else {
+        return reads_libraries(&question).then(|| {
+            "A host may scan for libraries only once it is asked about them, and fails until that \
+             has ended. So ask again, and see `library_scan.state` for those that still fail."
+                .into()
+        });
+    };
     let hosts = if failed == 1 { "1 host is".into() } else { format!("{failed} hosts are") };
     let other_cause = if question.facts().count() > 1 { ", or failed on another fact" } else { "" };
     Some(format!(

@@ -8,7 +8,10 @@ const hosts = Array.from({ length: 100 }, (_, n) => ({
   host: `till-${n}`,
   store: `s${n % 5}`,
   region: "west",
-  facts: { seen: { connections: [{ remote_address: `192.0.2.${n}` }] } },
+  facts: {
+    seen: { connections: [{ remote_address: `192.0.2.${n}` }] },
+    libraries: [{ ecosystem: "npm", name: "left-pad", version: `1.${n}.0`, path: `/srv/${n}` }],
+  },
 }));
 
 let lab, browser;
@@ -18,6 +21,26 @@ before(async () => {
 });
 
 after(() => Promise.all([browser?.close(), lab?.stop()]));
+
+test("an OSV record leads to the hosts that have its library, with their paths", async (t) => {
+  const page = await signedIn(t, browser, lab, "lists");
+  page.on("dialog", (dialog) => dialog.accept());
+  const ranges = [{ type: "SEMVER", events: [{ introduced: "1.9.0" }, { fixed: "1.11.0" }] }];
+  const affected = [{ package: { ecosystem: "npm", name: "left-pad" }, ranges }];
+  await page.getByText("Publish a list").click();
+  await page.getByLabel("Name").fill("flaw");
+  await page.getByLabel("Or paste entries").fill(JSON.stringify({ id: "X-1", affected }));
+  await page.getByRole("button", { name: "Publish" }).click();
+  const card = page.getByRole("region", { name: "flaw" });
+  await card.waitFor();
+  assert.match((await lab.tallyproof("list", "check", "flaw")).stdout, /2 hosts match/);
+  await card.getByRole("link", { name: "Check the fleet" }).click();
+  await page.getByRole("button", { name: "Ask", exact: true }).click();
+  await page.getByRole("row", { name: "till-10 left-pad 1.10.0 /srv/10" }).waitFor();
+  assert.match(await page.locator(".headline").textContent(), /2 hosts match/);
+  await photograph(page, "lists-advisory");
+  await lab.tallyproof("list", "withdraw", "flaw");
+});
 
 test("a file from Windows is published, checked against the fleet, and withdrawn", async (t) => {
   const page = await signedIn(t, browser, lab, "lists");

@@ -33,7 +33,7 @@ fn two_stars_keep_to_a_hosts_limits_and_are_never_clean_beyond_its_paths() {
     for (limits, name, state) in [
         ("exclude = ['/srv']", "x.js", "clean"),
         ("name_paths = ['/srv']", "x.js", "found"),
-        ("name_paths = ['/opt']", "x.js", "outside"),
+        ("name_paths = ['/opt']", "x.js", "does not allow"),
     ] {
         let host = Host::new(limits);
         host.plant("srv/app/x.js", "");
@@ -45,7 +45,7 @@ fn two_stars_keep_to_a_hosts_limits_and_are_never_clean_beyond_its_paths() {
 #[test]
 fn two_stars_find_a_name_that_only_a_container_has() {
     let script = format!(
-        "{ENGINE}; contain box 'mkdir app; mount -t tmpfs x app; mkdir app/a; : >app/a/tp-bun.js'"
+        "{ENGINE}; contain box 'mkdir -p app; mount -t tmpfs x app; mkdir app/a; : >app/a/tp-bun.js'"
     );
     let Some(host) =
         Host::new("cpu_percent = 100\nexclude = ['/usr', '/old']").after(script.leak())

@@ -142,7 +142,7 @@ fn an_archive_that_is_too_deep_too_large_or_damaged_is_a_gap_and_the_rest_is_lis
 fn a_library_that_only_a_container_or_a_running_program_still_has_is_listed() {
     let script = format!(
         "{ENGINE}; cp jar old.jar; exec 4<old.jar; rm old.jar
-        contain box 'mkdir app; mount -t tmpfs x app; cp ../jar app/in.jar'"
+        contain box 'mkdir -p app; mount -t tmpfs x app; cp ../jar app/in.jar'"
     );
     let host = Host::new("exclude = ['/usr', '/old']");
     host.plant("jar", log4j());

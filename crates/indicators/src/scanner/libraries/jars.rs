@@ -53,7 +53,9 @@ impl Jar {
             |name: &str, version: Option<&str>| Library::new(Ecosystem::Maven, name, version);
         let mut guessed = Vec::new();
         if self.has_classes || !self.manifest.is_empty() {
-            if version.is_some() || self.declared.is_empty() {
+            let is_its_own =
+                self.declared.is_empty() && (self.has_classes || stated_version.is_some());
+            if version.is_some() || is_its_own {
                 guessed.push(maven(artifact, version.or(stated_version)));
             }
             // The file may have been renamed.
@@ -101,4 +103,23 @@ fn split(stem: &str) -> (&str, Option<&str>) {
     let version = &stem[at + 1..];
     let end = CLASSIFIERS.iter().filter_map(|it| version.find(it)).min().unwrap_or(version.len());
     (&stem[..at], Some(&version[..end]))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_jars_name_is_parted_into_its_artifact_and_its_version() {
+        for (stem, artifact, version) in [
+            ("log4j-1.2-api-2.14.1", "log4j-1.2-api", Some("2.14.1")),
+            ("guava-31.1-jre", "guava", Some("31.1-jre")),
+            ("app-1.0-20300131.101500-3", "app", Some("1.0-20300131.101500-3")),
+            ("netty-epoll-4.1.9.Final-linux-x86_64", "netty-epoll", Some("4.1.9.Final")),
+            ("json-20231013", "json", Some("20231013")),
+            ("catalina", "catalina", None),
+        ] {
+            assert_eq!(split(stem), (artifact, version));
+        }
+    }
 }
