@@ -2,10 +2,10 @@ use tallyproof_question::{Host, Lint, Question, lint};
 
 #[test]
 fn a_version_that_is_compared_as_text_gets_a_fix_that_orders_it_properly() {
-    let facts = serde_json::from_str(r#"{"libraries": {"openssl": "3.0.19"}}"#).unwrap();
+    let facts = serde_json::from_str(r#"{"apps": {"openssl": "3.0.19"}}"#).unwrap();
     let host = Host::new("h", "s", "r", facts);
     let matches = |expression| Question::compile(expression).unwrap().evaluate(&host).unwrap();
-    let expression = r#"libraries.openssl < "3.0.9""#;
+    let expression = r#"apps.openssl < "3.0.9""#;
     let Lint { warnings, fixed } = lint(expression);
     let fixed = fixed.unwrap();
     assert!(matches(expression) && !matches(&fixed));

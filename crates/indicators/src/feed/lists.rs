@@ -28,7 +28,7 @@ const WIDE_NAMED: usize = 10;
 /// What to take from a feed.
 #[derive(Clone, Debug, Default)]
 pub struct Wanted {
-    /// Only this kind. Without it: addresses, domains, hashes and packages.
+    /// Only this kind. Without it: addresses, domains and hashes, or else packages.
     pub kind: Option<ListKind>,
     pub reading: Reading,
     /// Leave out an entry that is damaged, with a remark, in place of refusing the feed.
@@ -88,7 +88,7 @@ impl FeedLists {
         } else if is_left_open && packages::is_record(&text) {
             packages()?
         } else if is_left_open && packages::is_table(&text) {
-            Self::of_indicators(Cow::Borrowed(&text), wanted)?.with(packages())?
+            Self::of_indicators(Cow::Borrowed(&text), wanted)?.or_packages(packages())?
         } else {
             Self::of_indicators(text, wanted)?
         };
@@ -104,8 +104,8 @@ impl FeedLists {
         Ok(read)
     }
 
-    /// For a table that has packages, and may have indicators in its other columns.
-    fn with(mut self, packages: Result<Self>) -> Result<Self> {
+    /// A table of packages gives those, unless it has indicators too.
+    fn or_packages(mut self, packages: Result<Self>) -> Result<Self> {
         // A name may look like a domain, and a version like an address.
         let lists = packages.iter().flat_map(|it| &it.lists);
         let words = lists
@@ -114,14 +114,12 @@ impl FeedLists {
         let words = HashSet::<_>::from_iter(words.map(str::to_lowercase));
         self.lists.iter_mut().for_each(|list| list.entries.retain(|it| !words.contains(it)));
         self.lists.retain(|it| !it.entries.is_empty());
-        match packages {
-            _ if self.lists.is_empty() => return packages,
-            Ok(Self { lists, remarks, .. }) => {
-                self.lists.extend(lists);
-                self.remarks.extend(remarks);
-            }
-            Err(error) => self.remarks.push(format!("Took no packages: {error:#}.")),
+        if self.lists.is_empty() {
+            return packages;
         }
+        self.remarks.extend(
+            packages.ok().map(|_| "Its packages are taken only with `--kind packages`.".into()),
+        );
         Ok(self)
     }
 

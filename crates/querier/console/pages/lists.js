@@ -86,7 +86,7 @@ function publishing(onPublished) {
     submit.ariaBusy = "false";
   }
 
-  const anyKind = h("option", { value: "" }, "all but text");
+  const anyKind = h("option", { value: "" }, "indicators, or else packages");
   const pasted = { name: "pasted", rows: 5, placeholder: "203.0.113[.]0/24", spellcheck: "false" };
   const fields = form(
     ".stack",

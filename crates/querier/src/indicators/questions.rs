@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use tallyproof_api::indicators::Published;
 use tallyproof_ledger::Ledger;
 use tallyproof_protocol::Prompt;
-use tallyproof_question::{Question, nearest};
+use tallyproof_question::{LIBRARIES, Question, nearest};
 use tallyproof_sketch::Answer;
 
 use crate::refusal::Refusal;

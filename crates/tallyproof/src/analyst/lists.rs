@@ -77,7 +77,7 @@ struct Publish {
     /// Text, CSV, STIX 2, MISP or OSV, defanged or not. `-` is standard input
     #[arg(long, value_name = "FILE")]
     from: PathBuf,
-    /// Take only this kind [default: all but text]
+    /// Take only this kind [default: addresses, domains and hashes, or else packages]
     #[arg(long, value_parser = PossibleValuesParser::new(ListKind::ALL.map(ListKind::name))
         .try_map(|name| serde_json::from_value::<ListKind>(name.into())))]
     kind: Option<ListKind>,

@@ -48,7 +48,7 @@ pub async fn hashes(
 pub struct FeedOfLists {
     /// Plain text, CSV, STIX 2, MISP or other JSON.
     text: String,
-    /// Take only this kind. Without it: addresses, domains, hashes and packages.
+    /// Take only this kind. Without it: addresses, domains and hashes, or else packages.
     kind: Option<ListKind>,
     /// Take only the column of a table that has this heading, or what JSON has under this key.
     /// An empty one is none.
