@@ -101,6 +101,7 @@ impl OpenSweep {
         for (query, (agent, requested_at)) in witnesses {
             if let Some(place) = self.receipts.topology.place(agent) {
                 let flow = &mut self.flows[place.part as usize];
+                fleet.limits.window.take_witness();
                 flow.testimony.take(now, place.seat, query);
                 let lateness = now - (requested_at + flow.outlook.trip);
                 if self.queries[query].has_drawn(self.receipts.verdict(agent, query))
@@ -177,7 +178,7 @@ impl OpenSweep {
         }
         self.heard += seats.len();
         self.short.push(part);
-        self.lacking.push(part);
+        self.agenda.note_news(part);
         // A store's parts share its link and its relays' budgets, so the others may be just behind.
         if is_working {
             self.receipts.topology.parts_beside(part).for_each(|other| self.wait_anew(at, other));
