@@ -49,7 +49,7 @@ pub const FRAME: Target = Target {
             Kind::Pong => _ = decoded::<Pong>(frame),
             Kind::Poll => _ = decoded::<Poll>(frame),
             Kind::ToCollector => _ = decoded::<ToCollector>(frame),
-            Kind::PageOnLan => _ = decoded::<tallyproof_protocol::wire::Page>(frame),
+            Kind::PageOnLan => _ = decoded::<(tallyproof_protocol::wire::SweepId, u16)>(frame),
             Kind::Call => _ = decoded::<Call>(frame),
             Kind::ToSource => _ = decoded::<Missing>(frame),
             Kind::HuntRequest | Kind::HuntReply => _ = frame.peek::<([u8; 12], Vec<u8>)>(),

@@ -70,7 +70,10 @@ impl<L: Copy + Eq, R: Clone> Binder<L, R> {
     pub fn take(&mut self, now: Time, link: L, page: Page) {
         let (bundle, at) = self.sheaf(now, link, page.sweep);
         let sheaf = &mut bundle.sheaves[at];
-        if sheaf.pages.len() < MAX_PAGES && sheaf.pages.iter().all(|it| it.number != page.number) {
+        if !bundle.is_whole
+            && sheaf.pages.len() < MAX_PAGES
+            && sheaf.pages.iter().all(|it| it.number != page.number)
+        {
             sheaf.pages.push(page);
             sheaf.began_at.get_or_insert(now);
             sheaf.quiet_at = sheaf.quiet_at.map(|_| now + QUIET);
@@ -101,8 +104,12 @@ impl<L: Copy + Eq, R: Clone> Binder<L, R> {
             sheaf.quiet_at = can_ask.then(|| sheaf.quiet_at.unwrap_or(now + QUIET));
             return None;
         }
-        let whole = bundle.sweep.clone();
-        self.bundles.retain(|it| it.id != id || it.has_requests());
+        if bundle.has_requests() {
+            return bundle.sweep.clone();
+        }
+        let whole = bundle.sweep.take();
+        self.bundles.retain(|it| it.id != id);
+        self.forget_old(now);
         whole
     }
 
@@ -238,9 +245,7 @@ impl<L, R> Bundle<L, R> {
         let pages = self.pages_with(at);
         match self.sweep.as_ref().and_then(SignedSweep::pages) {
             _ if pages.len() < imprint.needed() => Err(Unbound::TooFew),
-            Some(known) if pages.iter().all(|&it| known.page(self.id, it.number) == *it) => {
-                Ok(Arc::clone(known))
-            }
+            Some(known) if known.has(&pages) => Ok(Arc::clone(known)),
             _ => imprint.bind(&pages),
         }
     }

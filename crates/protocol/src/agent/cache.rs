@@ -1,5 +1,6 @@
 use std::{cell::RefCell, collections::VecDeque, rc::Rc, sync::Arc};
 
+use bytes::Bytes;
 use tallyproof_question::{EvalError, Host, Question, list::List};
 use tallyproof_registry::PublicKey;
 use tallyproof_sketch::{ListVersion, Serial, Verdict, Verdicts, values::HostValue};
@@ -16,7 +17,13 @@ const MAX_VALUE_BYTES: usize = 1 << 20;
 /// Clones share one cache, so agents in the same thread open each sweep only once. The cache holds
 /// nothing about any host.
 #[derive(Clone, Default)]
-pub struct SweepCache(Rc<RefCell<VecDeque<Rc<OpenedSweep>>>>);
+pub struct SweepCache(Rc<Shared>);
+
+#[derive(Default)]
+struct Shared {
+    sweeps: RefCell<VecDeque<Rc<OpenedSweep>>>,
+    last_page: RefCell<Bytes>,
+}
 
 /// A sweep that a querier signed, with its questions in the clear.
 pub(super) struct OpenedSweep {
@@ -36,15 +43,24 @@ impl SweepCache {
     /// Its signature is not checked.
     pub(super) fn peek(&self, id: SweepId, bytes: &[u8]) -> Option<(Serial, u32)> {
         let heading = |it: &SignedSweep| (it.sweep.serial, it.sweep.registry_version);
-        match self.0.borrow().iter().rfind(|known| known.signed.bytes == bytes) {
+        match self.0.sweeps.borrow().iter().rfind(|known| known.signed.bytes == bytes) {
             Some(known) => (known.signed.id() == id).then(|| heading(&known.signed)),
             None => SignedSweep::parse(id, bytes).as_ref().map(heading),
         }
     }
 
+    /// Agents that have had the same broadcast keep one copy of its page.
+    pub(super) fn copy_of(&self, page: &[u8]) -> Bytes {
+        let mut last = self.0.last_page.borrow_mut();
+        if *last != page {
+            *last = Bytes::copy_from_slice(page);
+        }
+        last.clone()
+    }
+
     /// The sweep, if it is paged. It has its pages if another agent has opened it.
     pub(super) fn paged(&self, id: SweepId, bytes: &[u8]) -> Option<SignedSweep> {
-        match self.0.borrow().iter().rfind(|known| known.signed.bytes == bytes) {
+        match self.0.sweeps.borrow().iter().rfind(|known| known.signed.bytes == bytes) {
             Some(known) => known.signed.imprint().map(|_| known.signed.clone()),
             None => SignedSweep::parse(id, bytes).filter(|it| it.imprint().is_some()),
         }
@@ -57,7 +73,7 @@ impl SweepCache {
         (bytes, whole): (&[u8], Option<&SignedSweep>),
         keyring: &Keyring,
     ) -> Option<Rc<OpenedSweep>> {
-        let mut cache = self.0.borrow_mut();
+        let mut cache = self.0.sweeps.borrow_mut();
         if let Some(known) = cache.iter().rfind(|known| known.signed.bytes == bytes) {
             let is_readable = keyring.find(&known.signed_by).is_some();
             return (known.signed.id() == id && is_readable).then(|| Rc::clone(known));
@@ -106,7 +122,7 @@ impl OpenedSweep {
             _ => !text.has_unknown_errand,
         };
         let verdict = |question: &Option<Question>, text: &QuestionText| {
-            let question = question.as_ref().filter(|_| text.means(definitions)[0] && can_do(text));
+            let question = question.as_ref().filter(|_| text.means(definitions) && can_do(text));
             // A check of keys is about this agent, and not about its host.
             let may_deny =
                 !may_be_a_clone || matches!(text.prompt.errand, Some(Errand::CheckKey(_)));
@@ -152,7 +168,7 @@ impl OpenedSweep {
         (host, content): (&Host, &Holdings),
         definitions: Option<&Definitions>,
     ) -> Option<HostValue> {
-        self.texts[query].means(definitions)[1].then_some(())?;
+        self.texts[query].groups_by(definitions).then_some(())?;
         let grouping = self.groupings[query].as_ref()?;
         let host = grouping.during(host, self.texts[query].prompt.options.since_s);
         let lists = open_lists(&self.texts[query].prompt.options.lists, |id| content.get(id));

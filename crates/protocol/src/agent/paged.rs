@@ -41,8 +41,12 @@ impl Agent {
     ) -> Option<()> {
         self.open.position(frame.peek()?).is_none().then_some(())?;
         self.segment.as_ref().filter(|segment| segment.contains(from))?;
-        let page = self.keyring.iter().find_map(|held| held.lan.open(frame))?;
-        self.take_page(now, SEGMENT, page);
+        let (sweep, number) = self.keyring.iter().find_map(|held| held.lan.open(frame))?;
+        self.take_page(
+            now,
+            SEGMENT,
+            Page { sweep, number, bytes: self.cache.copy_of(frame.sweep) },
+        );
         None
     }
 
@@ -93,7 +97,10 @@ impl Agent {
         let (agent, needed) = (self.credentials.agent, sweep.pages_needed());
         let needed = if attempt == 1 { needed } else { needed.div_ceil(3) };
         for page in sweep.draw_pages((agent, attempt), Page::to_send(needed, POLL_COPIES)) {
-            out.write(to, 1, |buffer| key.write(buffer, Kind::PageOnLan, agent.0, &page, &[]));
+            let Page { sweep, number, bytes } = page;
+            out.write(to, 1, |buffer| {
+                key.write(buffer, Kind::PageOnLan, agent.0, &(sweep, number), &bytes)
+            });
         }
     }
 }

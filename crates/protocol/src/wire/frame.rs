@@ -57,7 +57,8 @@ pub enum Kind {
     Farewell,
     /// The same message, from a querier that has saved it.
     FarewellSaved,
-    /// [`Page`](super::Page), broadcast on a segment by the collector with this ID.
+    /// A [`Page`](super::Page)'s sweep and number, broadcast on a segment by the collector with this ID. Its
+    /// bytes follow the MAC, so that a segment's hosts need not each hash them twice.
     PageOnLan,
 }
 
@@ -85,7 +86,7 @@ pub struct Frame<'a> {
     pub id: u32,
     pub mac: Mac,
     /// The signed sweep, or nothing if the sender knows that the receiver already has it. Or a piece
-    /// of content, which is signed too.
+    /// of content or a page, which are signed too.
     pub sweep: &'a [u8],
     /// All of it.
     pub datagram: &'a [u8],

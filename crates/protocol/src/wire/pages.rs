@@ -4,7 +4,7 @@
 //! together nearly always give it back. So a sender need not know which ones were lost, and the pages of
 //! different senders add up. The signed sweep has the text's digest.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use raptorq::{
     EncodingPacket, ObjectTransmissionInformation, PayloadId, SourceBlockDecoder,
@@ -18,6 +18,9 @@ use super::{Form, SweepId};
 
 /// Leaves a datagram room for the other fields.
 const MAX_PAGE_BYTES: usize = 1160;
+
+/// More than a segment's collectors broadcast at a time.
+const CHECKED: usize = 128;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Page {
@@ -36,13 +39,23 @@ pub struct Imprint {
 }
 
 /// The encrypted text of a paged sweep, from which any page can be made.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug)]
 pub struct Pages {
     imprint: Imprint,
     text: Vec<u8>,
     /// Most hosts only read.
     encoder: OnceLock<SourceBlockEncoder>,
+    /// The latest pages that were found to be its own, by their numbers modulo [`CHECKED`].
+    checked: Mutex<Vec<Option<Page>>>,
 }
+
+impl PartialEq for Pages {
+    fn eq(&self, other: &Self) -> bool {
+        self.imprint == other.imprint
+    }
+}
+
+impl Eq for Pages {}
 
 /// Why some pages do not give the text.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -114,7 +127,7 @@ impl Pages {
     pub(super) fn new(queries: u8, text: Vec<u8>) -> Arc<Self> {
         let digest = Bytes(blake3::hash(&text).into());
         let imprint = Imprint { queries, bytes: text.len() as u32, digest };
-        Arc::new(Self { imprint, text, encoder: OnceLock::new() })
+        Arc::new(Self { imprint, text, encoder: OnceLock::new(), checked: Mutex::default() })
     }
 
     pub fn imprint(&self) -> Imprint {
@@ -123,6 +136,19 @@ impl Pages {
 
     pub(super) fn text(&self) -> &[u8] {
         &self.text
+    }
+
+    /// Whether all of these are its own. The agents of one process ask about the same ones in turn.
+    pub fn has(&self, pages: &[&Page]) -> bool {
+        let mut checked = self.checked.lock().unwrap_or_else(PoisonError::into_inner);
+        checked.resize(CHECKED, None);
+        pages.iter().all(|&page| {
+            let known = &mut checked[usize::from(page.number) % CHECKED];
+            let is_own =
+                known.as_ref() == Some(page) || self.page(page.sweep, page.number) == *page;
+            *known = is_own.then(|| page.clone());
+            is_own
+        })
     }
 
     pub fn page(&self, sweep: SweepId, number: u16) -> Page {

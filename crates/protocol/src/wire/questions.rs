@@ -96,13 +96,15 @@ pub struct QuestionText {
 }
 
 impl QuestionText {
-    /// Whether the names in its `where`, and those in its `group_by`, stand for these definitions.
-    pub fn means(&self, definitions: Option<&Definitions>) -> [bool; 2] {
-        let wording = self.prompt.wording();
-        let texts = [wording.expression, wording.group_by.unwrap_or_default()];
-        [0, 1].map(|at| {
-            self.tags[at].zip(definitions).is_none_or(|(tag, it)| it.tag(texts[at]) == tag)
-        })
+    /// Whether the names in its `where` stand for these definitions.
+    pub fn means(&self, definitions: Option<&Definitions>) -> bool {
+        self.tags[0].zip(definitions).is_none_or(|(tag, it)| it.tag(&self.prompt.expression) == tag)
+    }
+
+    /// The same for its `group_by`.
+    pub fn groups_by(&self, definitions: Option<&Definitions>) -> bool {
+        let text = self.prompt.wording().group_by.unwrap_or_default();
+        self.tags[1].zip(definitions).is_none_or(|(tag, it)| it.tag(text) == tag)
     }
 }
 

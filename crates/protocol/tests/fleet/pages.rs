@@ -56,7 +56,10 @@ fn page_in(sent: Sent<'_>) -> Option<Page> {
             Down::Page(page) => Some(page),
             _ => None,
         },
-        _ => sent.message(Kind::PageOnLan),
+        _ => {
+            let (sweep, number) = sent.message(Kind::PageOnLan)?;
+            Some(Page { sweep, number, bytes: sent.frame().sweep.to_vec().into() })
+        }
     }
 }
 
@@ -126,11 +129,13 @@ fn a_relay_that_forges_pages_spoils_none_that_the_others_bring() {
 fn a_segment_on_which_every_page_is_forged_is_heard_host_by_host() {
     let mut world = world(60, 1, 5);
     let lan_key = LinkKey::of_store(&key(0).question_secret(), world.registry.agents[0].store);
-    world.meddle(move |sent, out| match sent.message(Kind::PageOnLan) {
-        Some(page) => out.write(sent.datagram.to, 1, |to| {
-            lan_key.write(to, Kind::PageOnLan, sent.frame().id, &spoiled(page), &[])
-        }),
-        None => sent.pass(out),
+    world.meddle(move |sent, out| {
+        match page_in(sent).filter(|_| sent.frame().kind == Kind::PageOnLan).map(spoiled) {
+            Some(Page { sweep, number, bytes }) => out.write(sent.datagram.to, 1, |to| {
+                lan_key.write(to, Kind::PageOnLan, sent.frame().id, &(sweep, number), &bytes)
+            }),
+            None => sent.pass(out),
+        }
     });
     ask_in_one_sweep(&mut world, &volley());
 }

@@ -105,7 +105,7 @@ impl SubAssign for QueryMask {
 impl Serialize for QueryMask {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         match (u64::try_from(self.0[0]), self.0[1]) {
-            (Ok(bits @ 1..), 0) => (bits,).serialize(to),
+            (Ok(bits @ 1..), 0) => bits.serialize(to),
             _ => (0_u64, Vec::from_iter(self.iter())).serialize(to),
         }
     }

@@ -7,8 +7,8 @@ use tallyproof_protocol::content::{Catalogue, Cover};
 use tallyproof_protocol::farewell::Farewell;
 use tallyproof_protocol::wire::{
     AGENT_VERSION, Aggregate, Announcement, Call, Contents, Definitions, Down, Errand, Frame,
-    FromAgent, Kind, LinkKey, Missing, MovedStore, Order, Page, Poll, Pong, Prompt, QueriersHash,
-    Seats, Sweep, ToAgent, ToCollector, Up, VERSION,
+    FromAgent, Kind, LinkKey, Missing, MovedStore, Order, Poll, Pong, Prompt, QueriersHash, Seats,
+    Sweep, SweepId, ToAgent, ToCollector, Up, VERSION,
 };
 use tallyproof_registry::{AgentId, Bytes, RelayId, StoreId};
 use tallyproof_sketch::{AskOptions, QueryMask, Receipt, ReceiptKey, Verdict, values::HostValue};
@@ -86,7 +86,7 @@ fn add_messages(samples: &mut Samples, examples: &Examples, version: u8) {
             Kind::Poll => add_kind::<Poll>,
             Kind::ToCollector => add_kind::<ToCollector>,
             Kind::Pong => add_kind::<Pong>,
-            Kind::PageOnLan => add_kind::<Page>,
+            Kind::PageOnLan => add_kind::<(SweepId, u16)>,
             Kind::Call => add_kind::<Call>,
             Kind::ToSource => add_kind::<Missing>,
             Kind::HuntRequest => add_secret_kind::<Request>,
