@@ -1,5 +1,5 @@
 use std::{
-    io,
+    io, thread,
     time::{Duration, Instant},
 };
 
@@ -56,6 +56,12 @@ impl<L: Link> Driver<L> {
             }
         });
         Ok(())
+    }
+
+    /// Lets datagrams gather unread until then, or until the node's timer. No [`Waker`](crate::Waker) ends
+    /// that, so keep it short.
+    pub fn rest(&self, node: &impl Node, until: Time) {
+        thread::sleep(node.wake_at().map_or(until, |timer| timer.min(until)) - self.now());
     }
 
     /// Runs `action`, such as asking a question, and sends what it put in the outbox.

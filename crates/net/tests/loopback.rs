@@ -126,6 +126,29 @@ fn a_timer_fires_no_sooner_than_asked_and_its_datagrams_are_sent() {
 }
 
 #[test]
+fn a_rest_lasts_until_its_end_or_the_nodes_timer_whatever_arrives() {
+    struct Timer(Option<Time>);
+    impl Node for Timer {
+        fn receive(&mut self, _: Time, _: SocketAddr, _: &[u8], _: &mut Outbox) {}
+        fn wake(&mut self, _: Time, _: &mut Outbox) {}
+        fn wake_at(&self) -> Option<Time> {
+            self.0
+        }
+    }
+
+    let (link, own) = bind();
+    let mut driver = Driver::new(link);
+    driver.act(|_, out| out.push(own, b"waiting", 1));
+    let end = driver.now() + Duration::from_millis(20);
+    driver.rest(&Timer(None), end);
+    assert!(driver.now() >= end);
+    let far_off = end + Duration::from_secs(60);
+    driver.rest(&Timer(Some(end)), far_off);
+    assert!(driver.now() < far_off);
+    assert_eq!(collect(driver.link(), 1), [(own, b"waiting".to_vec())]);
+}
+
+#[test]
 fn a_server_replies_to_each_peer_from_the_address_that_it_called() {
     let any = ["0.0.0.0:0", "[::]:0"].map(|it| UdpLink::bind(it.parse().unwrap()));
     assert!(any[0].is_ok());

@@ -48,5 +48,9 @@ impl WindowFile {
 fn write(path: &Path, window: &[u8]) -> io::Result<()> {
     let mut file = File::options().write(true).create(true).truncate(false).open(path)?;
     file.write_all(window)?;
-    file.set_len(window.len() as u64)
+    // Truncating costs more than the write, and a window seldom shrinks.
+    match file.metadata()?.len() > window.len() as u64 {
+        true => file.set_len(window.len() as u64),
+        false => Ok(()),
+    }
 }

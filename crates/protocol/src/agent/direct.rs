@@ -147,9 +147,9 @@ impl DirectPaths {
     /// The one querier that needs this refresh. All need every second one, and every one for a while after
     /// sweeps have stopped or changed hands, since the queriers may then have lost the hosts' addresses.
     fn only_needed_by(&mut self, latest: Option<Serial>) -> Option<usize> {
-        let before = std::mem::replace(&mut self.swept_by, latest);
         let is_steady =
-            latest.is_some_and(|it| before.is_none_or(|before| is_same_run(it, before)));
+            self.swept_by.is_none_or(|before| latest.is_some_and(|it| is_same_run(it, before)));
+        self.swept_by = latest.or(self.swept_by);
         self.unsettled =
             if is_steady { self.unsettled.saturating_sub(1) } else { UNSETTLED_REFRESHES };
         let is_enough = self.unsettled == 0 && !self.refreshes.is_multiple_of(2);
@@ -323,6 +323,8 @@ mod tests {
 
     #[test]
     fn a_host_that_gets_no_sweeps_knocks_at_every_querier_every_time() {
-        assert_eq!(longest_silences_s(&mut paths(), 500, None), [25; 5]);
+        let mut paths = paths();
+        assert_eq!(longest_silences_s(&mut paths, 500, None), [25; 5]);
+        assert_eq!(longest_silences_s(&mut paths, 50, Some((2, 0))), [25; 5]);
     }
 }

@@ -61,6 +61,8 @@ pub struct Job {
     returned: Seats,
     ask_returned_at: Option<Time>,
     report_at: Option<Time>,
+    /// Whether more than a few replies were still to come after the latest news.
+    awaits_many: bool,
 }
 
 enum Goods {
@@ -119,6 +121,7 @@ impl Job {
             returned: Seats::default(),
             ask_returned_at: None,
             report_at: None,
+            awaits_many: false,
         }
     }
 
@@ -222,6 +225,7 @@ impl Job {
             self.heard_at = cx.now;
             // The last collector's aggregate is most of what there is to report.
             let wanted = self.set_timer(cx);
+            self.awaits_many = (wanted.collectors | wanted.in_turn).len() > TUNING.few_hosts;
             let is_last = wanted.collectors.is_empty()
                 && (wanted.in_turn.is_empty() || matches!(reply, FromAgent::Collected { .. }));
             let due = if is_last { cx.now } else { cx.now + TUNING.shortest_pause };
@@ -256,6 +260,11 @@ impl Job {
     pub fn stop_asking(&mut self) -> bool {
         (self.expires_at, self.ask_at) = (Time::default(), None);
         matches!(&self.goods, Goods::Receipts(it) if !it.missing().is_empty())
+    }
+
+    /// When its next report goes, if many more replies may yet join that.
+    pub fn gathers_until(&self) -> Option<Time> {
+        self.report_at.filter(|_| self.awaits_many)
     }
 
     pub fn wake_at(&self) -> Option<Time> {

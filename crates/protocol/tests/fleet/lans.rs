@@ -10,13 +10,13 @@ use std::{
 };
 
 use tallyproof_protocol::{
-    Node, Outbox,
+    Node, Outbox, Relay,
     wire::{Aggregate, Frame, FromAgent, Kind, Poll, Request, SignedSweep},
 };
 
 use crate::{
     interception::{matching_receipt, with_ciphertexts},
-    world::{BROADCAST, STORES, World, address, assert_exactly},
+    world::{BROADCAST, STORES, World, address, assert_exactly, ms},
 };
 
 const AGENTS: usize = 600;
@@ -50,6 +50,21 @@ fn collectors_spare_the_uplinks_nearly_every_receipt_and_are_drawn_afresh() {
     (0..10).for_each(|_| assert_everyone_is_heard(&mut world));
     assert!(direct.try_iter().count() < 10 * AGENTS / 20);
     assert!(collectors.try_iter().collect::<BTreeSet<_>>().len() > 5 * 2 * STORES);
+}
+
+#[test]
+fn a_relay_rests_only_among_many_replies_and_no_longer_than_it_would_hold_them() {
+    for (hosts_per_store, does_rest) in [(4, false), (50, true)] {
+        let mut world = World::new(hosts_per_store * STORES, 12, 3, 1);
+        world.wait(3);
+        let mut rests = Vec::new();
+        world.ask_while("n < 1", |world| {
+            let ends = world.relays.iter().filter_map(Relay::rests_until);
+            rests.extend(ends.map(|end| end - world.now));
+        });
+        assert_eq!(!rests.is_empty(), does_rest);
+        assert!(rests.iter().all(|&it| it <= ms(40)));
+    }
 }
 
 #[test]
