@@ -139,6 +139,14 @@ impl Relay {
         self.is_removed = is_removed;
     }
 
+    /// Until when its socket may be left unread, so that it wakes once for a burst of replies that would
+    /// only wait for a report. A relay with children has theirs to pass on.
+    pub fn rests_until(&self) -> Option<Time> {
+        self.neighbours.children().is_empty().then_some(())?;
+        let busy = self.sweeps.iter().filter(|it| it.jobs_at.is_some());
+        busy.flat_map(|it| &it.jobs).filter_map(Job::gathers_until).min()
+    }
+
     /// Forgets the views that the queriers have stopped using.
     fn forget_earlier(&mut self) {
         let oldest = self.sweeps.iter().map(|it| it.signed.sweep.registry_version).min();
