@@ -4,6 +4,7 @@ mod arrival;
 mod called;
 mod driver;
 mod platform;
+mod porter;
 mod querier_link;
 mod udp;
 mod waker;
@@ -18,6 +19,7 @@ pub use rustix::fd::AsFd;
 pub use crate::{
     arrival::Arrival,
     driver::{Clock, Driver},
+    porter::Porter,
     querier_link::QuerierLink,
     udp::{DEFAULT_OFFLOAD, Intake, UdpLink},
     waker::Waker,

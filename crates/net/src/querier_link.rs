@@ -1,7 +1,6 @@
 //! A querier's sockets: one for the top relays, and one for the path with no relay.
 //!
-//! Every host can reach the second, so it can be flooded. It therefore has a buffer of its own, and only
-//! a share of the thread's time.
+//! Every host can reach the second, so it can be flooded. It therefore has a buffer of its own.
 
 use std::{
     io,
@@ -13,11 +12,8 @@ use tallyproof_protocol::{Outbox, wire::is_on_uplink};
 
 use crate::{AsFd, Link, UdpLink};
 
-/// After reading the direct socket, the thread leaves it for this many times as long as that took.
-const REST_FACTOR: u32 = 3;
-
 /// Knocks come all the time, and waking for each would cost more than reading it.
-const LEAST_REST: Duration = Duration::from_millis(1);
+const REST: Duration = Duration::from_millis(1);
 
 pub struct QuerierLink {
     pub relays: UdpLink,
@@ -59,9 +55,8 @@ impl Link for QuerierLink {
             drain(&mut self.relays, false)?;
         }
         if let Some(direct) = self.direct.as_mut().filter(|_| readable.get(1) == Some(&true)) {
-            let began = Instant::now();
             drain(direct, true)?;
-            self.rests_until = Instant::now() + LEAST_REST.max(began.elapsed() * REST_FACTOR);
+            self.rests_until = Instant::now() + REST;
         }
         Ok(())
     }

@@ -93,6 +93,11 @@ impl Outbox {
         })
     }
 
+    /// The memory that its datagrams take.
+    pub fn bytes(&self) -> usize {
+        self.bytes.len() + size_of_val(&*self.entries)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()
     }

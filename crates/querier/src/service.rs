@@ -14,7 +14,7 @@ use anyhow::{Context, Result, ensure};
 use rustix::fs::Mode;
 use tallyproof_files as files;
 use tallyproof_ledger::{Ledger, PeerTls};
-use tallyproof_net::{Link, QuerierLink};
+use tallyproof_net::{Link, Porter, QuerierLink};
 use tallyproof_protocol::Topology;
 use tallyproof_registry::{MAX_TOLERATED_OFFLINE, QuerierId, Registry, SecretKey};
 use tokio::runtime::{Builder, Handle};
@@ -125,6 +125,9 @@ async fn serve<L: Link>(
     let ledger = ledger_runtime.spawn(Ledger::open(settings)).await??;
     let last_copy = outage::LastCopy::read(&ledger);
     let topology = Arc::new(Topology::new(&keys.first_fleet_key, registry.clone(), None));
+    let wrap_link = |link: QuerierLink| {
+        Porter::start(link.relays.waker(), || wrap_link(link)).expect("a thread can be started")
+    };
     let (overlay, findings) =
         Overlay::start((id, config.sweep_threads()), topology.clone(), link, wrap_link)?;
     let (config, overlay) = (Arc::new(config), Arc::new(overlay));
