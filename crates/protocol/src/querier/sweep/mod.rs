@@ -29,6 +29,7 @@ mod survey;
 mod testimony;
 mod texts;
 mod timeline;
+mod turns;
 mod witness_orders;
 
 use std::{
@@ -386,7 +387,8 @@ impl OpenSweep {
 
     fn request_witnesses(&mut self, now: Time) {
         let share = self.heard as f64 / self.likely_heard.max(self.heard).max(1) as f64;
-        let due = self.queries.iter_mut().filter(|it| !it.is_answered).map(|query| {
+        let asking = self.queries.iter_mut().filter(|it| !it.is_answered && it.turn_at.is_some());
+        let due = asking.map(|query| {
             let share = if self.pressing.contains(query.index as u8) { 1.0 } else { share };
             (query.index, query.request_due(now, share))
         });
