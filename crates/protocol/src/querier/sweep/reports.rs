@@ -24,8 +24,9 @@ use crate::{
 /// larger ones would be hardly cheaper.
 const BATCH: usize = 5 * WITNESSES_PER_REPORT;
 
-/// The most batches that are being verified at a time.
-const MAX_BATCHES: usize = 64;
+/// The most batches that are being verified at a time, before any has been valid and at all.
+const FIRST_BATCHES: usize = 32;
+const MAX_BATCHES: usize = 256;
 
 /// The most rejected reports from one top relay and one layer that are examined in a sweep. Each
 /// layer has its own, or a relay could use them up by accusing its children.
@@ -55,8 +56,8 @@ pub struct Reports {
     unchecked: VecDeque<Unchecked>,
     /// Oldest first.
     verifying: VecDeque<(Batch, Pending<Option<Vec<Checked>>>)>,
-    /// How many batches have been valid. No more than that are verified at once, so a forger wastes no
-    /// more work than honest relays have caused.
+    /// How many batches have been valid. Few more than that are verified at once, so a forger wastes
+    /// little more work than honest relays have caused.
     valid_batches: usize,
     /// Relays whose reports are not looked at again in this sweep.
     ignored: BTreeSet<RelayId>,
@@ -188,7 +189,7 @@ impl Reports {
         // A lone query's witnesses are few, and come through every relay, so none is left for later.
         let cores = if queries.len() > 1 { cores } else { &Cores::default() };
         loop {
-            while self.verifying.len() < self.valid_batches.clamp(1, MAX_BATCHES)
+            while self.verifying.len() < (FIRST_BATCHES + self.valid_batches).min(MAX_BATCHES)
                 && (self.verifying.is_empty() || cores.has_background())
                 && let Some(batch) = self.next_batch(queries)
             {
