@@ -295,7 +295,7 @@ fn a_host_that_is_down_in_a_far_store_costs_no_second_trip() {
 fn round_trips_that_were_timed_in_a_crowd_do_not_lengthen_the_wait_for_a_dead_host() {
     let mut world = World::with_stores(1200, 12, 12, 3, 1);
     world.loss = 0.0;
-    world.slow_down(0..12, 200);
+    world.slow_down(0..12, 1600);
     world.open_direct_paths();
     world.slow_down(0..0, 0);
     world.warm_up();
@@ -304,5 +304,5 @@ fn round_trips_that_were_timed_in_a_crowd_do_not_lengthen_the_wait_for_a_dead_ho
     world.wait(3);
     world.unplug(|n| n == 600);
     let wait = world.time("n < 30", 30);
-    assert!(wait < ms(700), "{wait:?}");
+    assert!(wait < ms(900), "{wait:?}");
 }

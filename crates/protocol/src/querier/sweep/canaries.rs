@@ -35,7 +35,12 @@ struct Owed {
 impl Canaries {
     /// Takes the parts whose missing hosts are being asked, and adds the far ones and those of the hosts
     /// that are down.
-    pub fn want(&mut self, asked: impl Iterator<Item = usize>, (receipts, flows): (&Receipts, &[Flow]), paths: &Paths) {
+    pub fn want(
+        &mut self,
+        asked: impl Iterator<Item = usize>,
+        (receipts, flows): (&Receipts, &[Flow]),
+        paths: &Paths,
+    ) {
         let is_new = !std::mem::replace(&mut self.has_begun, true);
         let down = paths.down().take_while(|_| is_new);
         let down = down.filter(|&it| receipts.presence(it) == Some(Presence::Unheard));

@@ -43,7 +43,8 @@ impl UsualWait {
         let mut allow = |time| until = until.max(time);
         let silent_for = |it: Duration| {
             let due_at = flow.due_at() + self.lag;
-            (flow.news_at.max(due_at) + it).min(terms.last_moment.max(due_at + it.min(LONGEST_OUTAGE)))
+            (flow.news_at.max(due_at) + it)
+                .min(terms.last_moment.max(due_at + it.min(LONGEST_OUTAGE)))
         };
 
         if !(flow.absent & missing).is_empty() {
@@ -158,7 +159,8 @@ mod tests {
     fn waits_in_a_late_fleet(flow: &Flow, lag: Duration) -> Time {
         let terms =
             Terms { patience: TUNING.short_patience, last_moment: at(3000), deadline: at(4300) };
-        let rule = UsualWait { tolerated: 8000, median_trip: TRIP, lag, heard: 400_000, is_paged: false };
+        let rule =
+            UsualWait { tolerated: 8000, median_trip: TRIP, lag, heard: 400_000, is_paged: false };
         rule.of(flow, flow.expected | flow.absent, terms).0
     }
 
