@@ -18,7 +18,7 @@ const RETRY: Duration = Duration::from_millis(280);
 pub struct Terms {
     /// How late a host may be that has never been late before.
     pub patience: Duration,
-    /// No news, and no patience, prolongs a wait beyond this.
+    /// No news, and no patience, prolongs a wait beyond this. Only the whole fleet's lateness does.
     pub last_moment: Time,
     pub deadline: Time,
 }
@@ -41,17 +41,19 @@ impl UsualWait {
         let (expected, resting) = (flow.expected & missing, flow.resting & missing);
         let mut until = Time::default();
         let mut allow = |time| until = until.max(time);
+        // Half of the time that is left stays for the witnesses.
+        let last_moment =
+            terms.last_moment + self.lag.min((terms.deadline - terms.last_moment) / 2);
+        let quiet_since = flow.news_at.max(flow.due_at() + self.lag);
         let silent_for = |it: Duration| {
-            let due_at = flow.due_at() + self.lag;
-            (flow.news_at.max(due_at) + it)
-                .min(terms.last_moment.max(due_at + it.min(LONGEST_OUTAGE)))
+            (quiet_since + it).min(last_moment.max(flow.due_at() + it.min(LONGEST_OUTAGE)))
         };
 
         if !(flow.absent & missing).is_empty() {
-            allow(flow.return_at.min(terms.last_moment.max(flow.due_at())) + TUNING.longest_pause);
+            allow(flow.return_at.min(last_moment.max(flow.due_at())) + TUNING.longest_pause);
         }
         if !(flow.unnamed() & missing).is_empty() {
-            allow(flow.unnamed_until.min(terms.last_moment));
+            allow(flow.unnamed_until.min(last_moment));
         }
         if !resting.is_empty() {
             // The more of the tolerance they use, the more they matter.
@@ -62,12 +64,12 @@ impl UsualWait {
         if expected.is_empty() {
             return (until, WaitedFor::MissingHosts);
         }
-        allow(self.tried_at(flow, terms.last_moment));
+        allow(self.tried_at(flow, last_moment));
         // Neighbours seldom crash together, so many are an outage or a queue.
         if expected.len() > TUNING.few_hosts.min(self.tolerated) {
             allow(silent_for(long));
         }
-        allow(flow.closes_at(expected, terms.patience).min(terms.last_moment));
+        allow(flow.closes_at(expected, terms.patience).min(last_moment));
         if !flow.lacks_most() {
             return (until, WaitedFor::MissingHosts);
         }
@@ -80,13 +82,13 @@ impl UsualWait {
     /// When every relay has had the time for two tries. No host is given up on the word of one relay, even
     /// after the last moment. A primary that gathers receipts early can shorten its part's trip, but not the fleet's.
     fn tried_at(&self, flow: &Flow, last_moment: Time) -> Time {
-        // A part that was late may be behind a queue, which its repeats meet too.
-        let queue = flow.sample.unwrap_or_default().saturating_sub(flow.outlook.trip) / 2;
-        let trips = 1 + u32::from(self.is_paged);
-        let trip = trips * flow.outlook.trip.max(self.median_trip) + queue + TUNING.shortest_pause;
+        let trip = flow.outlook.trip.max(self.median_trip) + TUNING.shortest_pause;
         match flow.phase {
             Phase::Stragglers { since, shared_since } => {
-                (since + trip).min(last_moment).max(shared_since + trip + TUNING.shortest_pause)
+                // A part that was late may be behind a queue, which its repeats meet too.
+                let queue = flow.sample.unwrap_or_default().saturating_sub(flow.outlook.trip) / 2;
+                let answered_at = since + queue + trip * (1 + u32::from(self.is_paged));
+                answered_at.min(last_moment).max(shared_since + trip + TUNING.shortest_pause)
             }
             Phase::Shared { since } if flow.expected.len() > TUNING.few_hosts => since + trip,
             Phase::Shared { since } => (since + trip).max(last_moment),
@@ -180,6 +182,13 @@ mod tests {
     fn a_silent_part_gets_all_its_time_on_top_of_the_whole_fleets_lateness() {
         let flow = flow(Seats::default());
         assert_eq!(waits_in_a_late_fleet(&flow, Duration::from_millis(900)), at(2500));
+    }
+
+    #[test]
+    fn a_late_fleet_moves_the_last_moment_at_most_halfway_to_the_deadline() {
+        let flow = flow(Seats::default());
+        let lags = [1800, 3000].map(Duration::from_millis);
+        assert_eq!(lags.map(|it| waits_in_a_late_fleet(&flow, it)), [at(3400), at(3650)]);
     }
 
     #[test]
