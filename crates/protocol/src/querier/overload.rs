@@ -37,6 +37,8 @@ pub struct Overload {
     until: [Option<Time>; 3],
     /// When the latest sweep began that met no backlog.
     kept_up_at: Time,
+    /// When the first sweep since then began that was overloaded.
+    began_at: Option<Time>,
     /// Whether answers are known to be spoiled by something other than the load.
     is_ruled_out: bool,
     /// While it stands, no lateness is put down to the load.
@@ -52,6 +54,9 @@ impl Overload {
             return;
         }
         let stage = if started_at < self.kept_up_at { Stage::Late } else { stage };
+        if stage == Stage::Overloaded {
+            self.began_at.get_or_insert(started_at);
+        }
         for until in &mut self.until[..=stage as usize] {
             *until = Some(now + lag / 2).max(*until);
         }
@@ -59,6 +64,7 @@ impl Overload {
 
     pub fn note_kept_up(&mut self, started_at: Time) {
         let until = &mut self.until[Stage::Overloaded as usize];
+        self.began_at = None;
         (*until, self.kept_up_at) = (until.map(|it| it.min(started_at)), started_at);
     }
 
@@ -102,6 +108,8 @@ impl Overload {
     pub fn needs_a_test(&self, now: Time) -> bool {
         !self.is_ruled_out
             && self.was_lately(Stage::Overloaded, now)
-            && self.until(Stage::Overloaded) - self.kept_up_at > TUNING.sweep_lifetime + TUNING.lag
+            && self.began_at.is_some_and(|at| {
+                self.until(Stage::Overloaded) - at > TUNING.sweep_lifetime + TUNING.lag
+            })
     }
 }

@@ -17,6 +17,10 @@ const QUERY_COST: usize = 16_000;
 /// The part of that which comes with the receipts. The window paces the rest.
 const VERDICTS_COST: usize = QUERY_COST / 4;
 
+/// No load narrows a sweep below one query for every so many hosts. Those cost about twice what the sweep
+/// itself does, so fewer would only waste more of the fleet's time.
+const HOSTS_PER_QUERY: usize = 6000;
+
 const WIDEST: usize = Form::Paged.max_queries();
 
 /// So few queries are not taken for the cause of any lateness until an answer is spoiled.
@@ -118,7 +122,7 @@ impl Limits {
 
     /// Learns that a sweep had time for only so many of its queries.
     pub fn cap(&mut self, size: Size, served: usize) {
-        self.width.set(served.max(size.hosts / QUERY_COST) as f64);
+        self.width.set(served.max(size.hosts / HOSTS_PER_QUERY) as f64);
     }
 
     /// Learns that answers are spoiled by something other than the load.
@@ -133,9 +137,8 @@ impl Limits {
         }
     }
 
-    /// Queries that together cost less than the sweep's hosts are never refused, since that would save little.
     fn follow_width(&mut self, now: Time, size: Size, used: usize, lag: Duration) {
         self.width.follow(now, size.started_at, used as f64, lag, TUNING.lag);
-        self.width.set(self.width.get().max((size.hosts / QUERY_COST) as f64));
+        self.width.set(self.width.get().max((size.hosts / HOSTS_PER_QUERY) as f64));
     }
 }

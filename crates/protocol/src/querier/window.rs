@@ -10,7 +10,7 @@ use crate::{Time, tuning::TUNING};
 /// Relays can hold witnesses back, but cannot shrink it below a few queries' worth, or below one witness
 /// for every so many hosts.
 const LEAST: usize = 2400;
-const HOSTS_PER_WITNESS: usize = 25;
+const HOSTS_PER_WITNESS: usize = 50;
 
 #[derive(Default)]
 pub struct Window {
@@ -35,7 +35,7 @@ impl Window {
             self.since = now;
         }
         let best = self.rates.iter().fold(0.0, |best, it| it.1.max(best));
-        let shown = best * (2 * trip + TUNING.short_patience).as_secs_f64();
+        let shown = best * (trip + 2 * TUNING.queueing).as_secs_f64();
         (shown as usize).max(hosts / HOSTS_PER_WITNESS).max(LEAST)
     }
 }

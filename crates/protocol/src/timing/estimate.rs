@@ -24,6 +24,8 @@ pub struct Estimate {
     least: Option<Duration>,
     /// When there was last no queue to speak of.
     empty_at: Time,
+    /// Since when the lower quartile has stayed near this value.
+    level: (Time, Duration),
 }
 
 impl Estimate {
@@ -44,12 +46,14 @@ impl Estimate {
         let outer = sorted.len() / 4;
         (self.low, self.high) = (sorted[outer], sorted[sorted.len() - 1 - outer]);
         // A narrow link's full queue is as steady as a longer link, but seldom as long as a satellite's.
-        let kept_for = if self.is_steady() && self.queue() > TUNING.short_patience {
-            TUNING.long_patience
-        } else {
-            LEAST_KEPT_FOR
-        };
-        if self.queue().is_zero() || now - self.empty_at > kept_for {
+        // A backlog also looks steady at any one moment, but it grows or drains.
+        if self.low.abs_diff(self.level.1) > TUNING.queueing {
+            self.level = (now, self.low);
+        }
+        let is_distance = self.is_steady()
+            && self.queue() > TUNING.short_patience
+            && now - self.level.0 > TUNING.long_patience;
+        if self.queue().is_zero() || is_distance || now - self.empty_at > LEAST_KEPT_FOR {
             self.least = Some(self.low.min(TUNING.long_patience));
         }
     }
@@ -102,6 +106,15 @@ mod tests {
             (0..50).for_each(|_| estimate.add(Time::default(), 99, ms(lie)));
             assert_eq!((estimate.trip(), estimate.queue(), estimate.slack()), before);
         }
+    }
+
+    #[test]
+    fn a_long_delay_that_keeps_changing_stays_a_queue() {
+        let mut estimate = Estimate::default();
+        for (at_s, trip) in (0..).zip([50, 1700, 1500, 1200, 900, 700]) {
+            add(&mut estimate, at_s, &[trip; SAMPLES]);
+        }
+        assert_eq!(estimate.queue(), ms(650));
     }
 
     #[test]
