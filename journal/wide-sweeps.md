@@ -1,5 +1,7 @@
 # Up to 64 questions in a sweep
 
+The limits here are those of a plain sweep. [pages.md](pages.md) has the wider kind.
+
 A sweep carries up to 64 questions in one datagram, with their text compressed, and callers who wait with the same question share one query. Its witnesses are signed once and checked in batches, since signatures are then nearly half of its cost.
 
 Figures are single runs on a 32-core machine with a load average of 45 to 130 from other work. So trust CPU-seconds and counts more than waits.

@@ -55,7 +55,7 @@ struct Sheaf<L, R> {
 
 pub enum Due<L, R> {
     /// The sweep can be read. These requests came for it, by link and oldest first.
-    Whole(SignedSweep, Vec<(L, VecDeque<R>)>),
+    Whole(Box<SignedSweep>, Vec<(L, VecDeque<R>)>),
     /// This link's latest request is still short of so many pages, and came in so many copies.
     Short { sweep: SweepId, request: R, pages: usize, copies: usize },
 }
@@ -131,7 +131,7 @@ impl<L: Copy + Eq, R: Clone> Binder<L, R> {
         if self.bundles[at].is_whole {
             let Bundle { sweep, sheaves, .. } = self.bundles.remove(at);
             let requests = sheaves.into_iter().map(|it| (it.link, it.requests));
-            return Some(Due::Whole(sweep?, requests.collect()));
+            return Some(Due::Whole(sweep?.into(), requests.collect()));
         }
         let bundle = &mut self.bundles[at];
         let at = bundle.sheaves.iter().position(|it| it.quiet_at.is_some_and(|due| due <= now))?;

@@ -771,7 +771,9 @@ impl Agent {
             (self.credentials.agent, Poll { sweep, part: self.place().0, relay, attempt, wanted });
         let key = self.keys(open)?.lan;
         let (signed, to) = (&open.opened.signed, segment.subnet.broadcast);
-        self.broadcast_pages((signed, key), attempt, to, out);
+        let is_unread =
+            attempt == 1 || wanted.len() > self.collections[collection].receipts.seats().len();
+        self.broadcast_pages((signed, key), (attempt, is_unread), to, out);
         let sweep = &signed.bytes;
         out.write(to, POLL_COPIES, |buffer| match signed.sweep.receipt_words() == 0 {
             true => key.write(buffer, Kind::Poll, agent.0, &poll, sweep),

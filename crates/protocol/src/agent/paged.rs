@@ -86,17 +86,17 @@ impl Agent {
         }
     }
 
-    /// Each host loses its own pages, so a later poll has fewer but new ones.
+    /// All that the text needs while it `is_unread` by most hosts. The last few each lack a page or two.
     pub(super) fn broadcast_pages(
         &self,
         (sweep, key): (&SignedSweep, LinkKey),
-        attempt: u8,
+        (attempt, is_unread): (u8, bool),
         to: SocketAddr,
         out: &mut Outbox,
     ) {
         let (agent, needed) = (self.credentials.agent, sweep.pages_needed());
-        let needed = if attempt == 1 { needed } else { needed.div_ceil(3) };
-        for page in sweep.draw_pages((agent, attempt), Page::to_send(needed, POLL_COPIES)) {
+        let count = Page::to_send(if is_unread { needed } else { needed.div_ceil(6) }, POLL_COPIES);
+        for page in sweep.draw_pages((agent, attempt), count) {
             let Page { sweep, number, bytes } = page;
             out.write(to, 1, |buffer| {
                 key.write(buffer, Kind::PageOnLan, agent.0, &(sweep, number), &bytes)

@@ -44,8 +44,7 @@ impl Paging {
         let (sent, sent_at) = self.sent.get(&seat).copied().unwrap_or_default();
         let needed = cx.sweep.pages_needed();
         // What it said of an earlier request takes no account of the pages that are on their way.
-        if sent < MAX_TEXTS_PER_HOST * needed && has_left_since(sent_at, cx.now, age(cx.now, echo))
-        {
+        if sent < most_pages(cx) && has_left_since(sent_at, cx.now, age(cx.now, echo)) {
             self.short.insert(seat, (needed.min(pages.into()), cx.now));
             self.send_at.get_or_insert(cx.now);
         }
@@ -74,16 +73,23 @@ impl Paging {
         out: &mut Outbox,
     ) -> usize {
         let Some(imprint) = cx.sweep.imprint() else { return 0 };
+        let queue = cx.budget.queue(cx.now);
+        let is_narrow = cx.budget.is_tight(cx.now) || queue > TUNING.queueing / 2;
+        let trip = cx.budget.round_trip();
+        let is_far = trip.saturating_sub(cx.budget.estimate.queue()) > FIRST_CLAIM && !is_narrow;
         let is_alone = self.round == 0 && cx.relay != DIRECT;
         let is_cheap = copies > 1 && self.expected.len() <= TUNING.few_hosts;
-        let is_first = self.expected.contains(seat) && !self.sent.contains_key(&seat);
+        let may_push = match self.sent.get(&seat) {
+            None => is_alone || is_cheap || is_far,
+            // A far host has no time to say that all were lost.
+            Some(&(sent, at)) => is_far && cx.now - at >= trip && sent < most_pages(cx),
+        };
         let lacking = match self.short.remove(&seat) {
             Some((lacking, _)) => lacking,
-            None if is_first && (is_alone || is_cheap) => imprint.needed(),
+            None if may_push && self.expected.contains(seat) => imprint.needed(),
             None => return 0,
         };
         // Spare pages save a round trip, which is worth them unless the link is what takes the time.
-        let is_narrow = cx.budget.is_tight(cx.now) || cx.budget.queue(cx.now) > TUNING.queueing / 2;
         let count = Page::to_send(lacking, if is_narrow { 1 } else { copies.max(2) });
         let sent = self.sent.entry(seat).or_default();
         for page in cx.sweep.draw_pages((cx.relay, sent.0, cx.now), count) {
@@ -95,4 +101,8 @@ impl Paging {
         *sent = (sent.0 + count, cx.now);
         count * (OVERHEAD_BYTES + imprint.page_bytes())
     }
+}
+
+fn most_pages(cx: &Context<'_>) -> usize {
+    MAX_TEXTS_PER_HOST * cx.sweep.pages_needed()
 }

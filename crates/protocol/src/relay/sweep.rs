@@ -171,7 +171,8 @@ impl RelayedSweep {
         }
     }
 
-    /// A child that has nothing to report never shows that it has them, so the pauses grow.
+    /// A child that has nothing to report never shows that it has them, so the pauses grow, and it
+    /// gets only half as many again.
     fn send_pages(
         &mut self,
         now: Time,
@@ -179,7 +180,9 @@ impl RelayedSweep {
         child: &Link,
         out: &mut Outbox,
     ) -> Option<()> {
-        let count = Page::to_send(self.signed.imprint()?.needed(), TUNING.copies);
+        let all = Page::to_send(self.signed.imprint()?.needed(), TUNING.copies);
+        let count =
+            if self.pages_at.contains_key(&RelayId(child.id)) { all.div_ceil(2) } else { all };
         let due_at = self.pages_at.entry(RelayId(child.id)).or_default();
         (*due_at <= now).then_some(())?;
         *due_at = now + (now - self.arrived_at).max(TUNING.longest_pause);

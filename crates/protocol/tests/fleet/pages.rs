@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// Question `n` has `n` matches. The first twenty have ten hashes each.
-fn volley() -> Vec<String> {
+pub fn volley() -> Vec<String> {
     let hashes = |n: u8| (0..10).map(move |at| format!("'{}'", blake3::hash(&[n, at])));
     let long =
         (0..20).map(|n| format!("n < {n} || host in [{}]", Vec::from_iter(hashes(n)).join(",")));
@@ -25,7 +25,9 @@ fn volley() -> Vec<String> {
 /// Two of every three hosts are on their store's LAN. A first sweep has shown that all read pages.
 fn world(hosts: usize, stores: usize, seed: u64) -> World {
     let mut world = World::with_stores(hosts, stores, 12, 3, seed);
-    (0..hosts).filter(|n| n / stores % 3 > 0).for_each(|n| world.plug(n, (n % stores) as u32));
+    (0..hosts)
+        .filter(|n| !(n / stores).is_multiple_of(3))
+        .for_each(|n| world.plug(n, (n % stores) as u32));
     world.wait(2);
     (0..3).for_each(|_| assert_exactly(&world.ask("n < 0"), 0));
     world.wait(2);
@@ -46,7 +48,7 @@ fn ask_in_one_sweep(world: &mut World, questions: &[String]) -> (SignedSweep, Ve
     (sweep.clone(), answers)
 }
 
-fn page_in(sent: Sent<'_>) -> Option<Page> {
+pub fn page_in(sent: Sent<'_>) -> Option<Page> {
     match sent.frame().kind {
         Kind::ToAgent => match sent.frame().peek()? {
             ToAgent::Page { page, .. } => Some(page),
