@@ -18,6 +18,7 @@ use tallyproof_sketch::{Answer, AskOptions, Status};
 
 use crate::{
     healing::in_layer,
+    pages::{page_in, volley},
     world::{BUDGET, World, assert_exactly, ms, on_every_seed, on_most_seeds, port},
 };
 
@@ -143,6 +144,21 @@ fn whenever_the_sweeper_is_lost_the_same_sweep_is_answered_at_most_800_ms_later(
             );
         }
     });
+}
+
+#[test]
+fn a_successor_sends_the_pages_of_a_sweep_that_no_relay_has_had() {
+    let mut pair = Pair::new(120, 1);
+    let sweeps = pair.world.sweeps.len();
+    pair.world.drop_if(|sent| page_in(sent).is_some());
+    let questions = volley();
+    pair.submit(&*questions[5]);
+    questions[..5].iter().for_each(|it| _ = pair.world.submit(it).unwrap());
+    pair.pass(200);
+    pair.lose_the_sweeper();
+    pair.world.heal();
+    assert_exactly(&pair.claimed_answer(), 5);
+    assert!(pair.world.sweeps.len() == sweeps + 1 && pair.world.sweeps[sweeps].pages_needed() > 1);
 }
 
 #[test]
