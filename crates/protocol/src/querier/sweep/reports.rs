@@ -6,6 +6,7 @@ use std::{
 };
 
 use rand::{SeedableRng, rngs::StdRng};
+use rustc_hash::FxHashSet;
 use tallyproof_registry::{AgentId, Registry, RelayId};
 use tallyproof_sketch::{Checked, Digest, PerWitness, Proof, Report, Witness};
 
@@ -56,6 +57,8 @@ pub struct Reports {
     unchecked: VecDeque<Unchecked>,
     /// Oldest first.
     verifying: VecDeque<(Batch, Pending<Option<Vec<Checked>>>)>,
+    /// The queries and hosts of their witnesses. Another report of one waits, and so is not verified twice.
+    in_flight: FxHashSet<(u8, AgentId)>,
     /// How many batches have been valid. Few more than that are verified at once, so a forger wastes
     /// little more work than honest relays have caused.
     valid_batches: usize,
@@ -81,6 +84,7 @@ impl Reports {
         Self {
             unchecked,
             verifying: VecDeque::new(),
+            in_flight: FxHashSet::default(),
             valid_batches: 0,
             ignored,
             proofs,
@@ -188,18 +192,24 @@ impl Reports {
         let (topology, mut arrived) = (&*receipts.topology, Vec::new());
         // A lone query's witnesses are few, and come through every relay, so none is left for later.
         let cores = if queries.len() > 1 { cores } else { &Cores::default() };
+        let mut put_off = Vec::new();
         loop {
             while self.verifying.len() < (FIRST_BATCHES + self.valid_batches).min(MAX_BATCHES)
                 && (self.verifying.is_empty() || cores.has_background())
-                && let Some(batch) = self.next_batch(queries)
+                && let Some(batch) = self.next_batch(queries, &mut put_off)
             {
+                self.in_flight.extend(batch.hosts());
                 let verify = batch.verifier(queries, &topology.registry);
                 self.verifying.push_back((batch, cores.start(Urgency::Later, verify)));
             }
             let done =
                 self.verifying.iter().enumerate().find_map(|(at, it)| Some((at, it.1.take()?)));
-            let Some((at, checked)) = done else { return arrived };
+            let Some((at, checked)) = done else {
+                self.unchecked.extend(put_off);
+                return arrived;
+            };
             let (batch, _) = self.verifying.remove(at).expect("it was just found");
+            batch.hosts().for_each(|it| _ = self.in_flight.remove(&it));
             if let Some(checked) = checked {
                 self.valid_batches += usize::from(!batch.new.is_empty());
                 arrived.extend(self.accept(now, (batch, checked), queries, topology));
@@ -221,12 +231,15 @@ impl Reports {
         }
     }
 
-    fn next_batch(&mut self, queries: &[OpenQuery]) -> Option<Batch> {
+    fn next_batch(&mut self, queries: &[OpenQuery], put_off: &mut Vec<Unchecked>) -> Option<Batch> {
         let mut batch = Batch::default();
         while batch.new.len() + WITNESSES_PER_REPORT <= BATCH
             && let Some(next) = self.unchecked.pop_front()
         {
-            if !self.is_ignored(&next.route) {
+            let hosts = next.report.witnesses.iter().map(|it| it.agent);
+            if next.query.iter().zip(hosts).any(|it| self.in_flight.contains(&it)) {
+                put_off.push(next);
+            } else if !self.is_ignored(&next.route) {
                 batch.add(next, queries);
             }
         }
@@ -290,6 +303,10 @@ fn digests(query: &PerWitness<u8>, queries: &[OpenQuery]) -> Option<PerWitness<D
 }
 
 impl Batch {
+    fn hosts(&self) -> impl Iterator<Item = (u8, AgentId)> {
+        self.new.iter().map(|(query, it)| (*query, it.agent))
+    }
+
     fn add(&mut self, next: Unchecked, queries: &[OpenQuery]) {
         let all = next.query.iter().zip(next.report.witnesses.iter().copied());
         self.new.extend(all.filter(|(query, it)| queries[usize::from(*query)].should_verify(it)));
