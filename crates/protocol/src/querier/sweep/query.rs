@@ -213,7 +213,7 @@ impl OpenQuery {
     }
 
     /// How many matches' witnesses need not be waited for.
-    fn stragglers(&self) -> usize {
+    pub(super) fn stragglers(&self) -> usize {
         if self.sketch.cutoff() == Cutoff::ALL {
             0
         } else {

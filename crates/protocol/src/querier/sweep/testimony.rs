@@ -68,6 +68,11 @@ impl Testimony {
         !queries.is_empty() && self.owed.values().any(|&it| !(it & queries).is_empty())
     }
 
+    /// The seats that owe a witness in any of these queries.
+    pub fn seats_in(&self, queries: QueryMask) -> Seats {
+        self.owed.iter().filter(|it| !(*it.1 & queries).is_empty()).map(|it| *it.0).collect()
+    }
+
     pub fn seats(&self) -> Seats {
         self.owed.keys().copied().collect()
     }

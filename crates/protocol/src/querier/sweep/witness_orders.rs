@@ -17,8 +17,8 @@ use crate::{
     wire::{Route, Task, Turn, Work, split_requests},
 };
 
-/// How long after they are due a primary still has its witnesses to itself. That sits out most outages
-/// and slow hosts, which no other relay could get round either.
+/// How long a primary may bring none of the witnesses that are due, and still have them to itself. That
+/// sits out most outages and slow hosts, which no other relay could get round either.
 const PRIMARY_ALONE_FOR: Duration = Duration::from_millis(460);
 
 impl OpenSweep {
@@ -30,10 +30,18 @@ impl OpenSweep {
         self.queries.len() > 1
             && testimony.repeats == 0
             && !outlook.is_far
-            && now < testimony.owing_since + outlook.trip + PRIMARY_ALONE_FOR
+            && now < testimony.owing_since.max(testimony.news_at) + outlook.trip + PRIMARY_ALONE_FOR
             && !testimony.owes_any(self.pressing)
             && !testimony.asked_ahead.iter().any(|it| testimony.owed.contains_key(&it))
             && self.receipts.topology.routes(part).iter().any(leads_to_it)
+    }
+
+    /// The queries whose overdue witnesses are worth the path with no relay. A full sample can spare a
+    /// few, so in company it does without until it waits for nothing else.
+    pub(super) fn needy_queries(&self) -> QueryMask {
+        let open = self.queries.iter().filter(|it| !it.is_answered);
+        let needy = open.filter(|it| self.queries.len() == 1 || it.stragglers() == 0);
+        needy.map(|it| it.index as u8).collect::<QueryMask>() | self.pressing
     }
 
     /// Whether some open route has brought no witness, though others have. It is then asked for a few
@@ -148,15 +156,15 @@ impl OpenSweep {
         let request = |(seat, queries)| {
             (seat, self.receipts.witness_request(&self.signed, (part, seat), queries))
         };
-        let owed = testimony.owed.iter().map(|(&seat, &queries)| (seat, queries));
+        let owed =
+            Vec::from_iter(testimony.owed.iter().map(|(&seat, &queries)| request((seat, queries))));
         // Checks go along with repeats, or a host that never signs would keep them from being sent.
         let checked = testimony
             .testified
             .iter()
             .filter(|it| can_check && is_repeat && !testimony.owed.contains_key(it.0));
         let checked = checked.map(|(&seat, &query)| (seat, QueryMask::only(query)));
-        let with_checks = Vec::from_iter(owed.chain(checked).map(request));
-        let owed = &with_checks[..testimony.owed.len()];
+        let checks = Vec::from_iter(checked.map(request));
         // A relay reports over every route that has brought it an order, so only a reminder takes another.
         let turn = if is_divided { testimony.reminders } else { round };
         let turn = self.signed.sweep.serial.number as usize + usize::from(turn);
@@ -184,7 +192,7 @@ impl OpenSweep {
             } else {
                 (if owed.is_empty() { Turn::ALONE } else { turn }, owed.to_vec())
             };
-            let with_checks = [&own, &with_checks[owed.len()..]].concat();
+            let with_checks = [&own[..], &checks].concat();
             // One route to each relay is nearly always enough, and each costs a signature check.
             let taken =
                 if is_repeat && self.survey.affords_every_route(false) { routes.len() } else { 1 };
