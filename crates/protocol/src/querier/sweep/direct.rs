@@ -45,6 +45,9 @@ const MANY: usize = 2 * TUNING.few_hosts;
 /// the most because they are far away.
 const MAX_OVERDUE: usize = Sketch::MATCHES + Sketch::NON_MATCHES;
 
+/// A sweep may ask as many again for every so many queries.
+const QUERIES_PER_SAMPLE: usize = 32;
+
 pub struct Direct {
     /// The most hosts to have asked for that no relay has brought. A collector may bring more.
     bound: usize,
@@ -443,21 +446,26 @@ impl OpenSweep {
     /// A host that only this path has brought testifies over it too. So does one whose witness is long
     /// overdue, and one so far away that it has no time for a second trip.
     fn choose_witnesses(&mut self, now: Time, paths: &Paths) {
-        let is_lagging = self.is_lagging();
+        let (is_lagging, needy) = (self.is_lagging(), self.needy_queries());
+        let most = MAX_OVERDUE * (1 + self.queries.len() / QUERIES_PER_SAMPLE);
         let (direct, topology) = (&mut self.direct, &*self.receipts.topology);
         for (part, flow) in
             self.flows.iter().enumerate().filter(|it| !it.1.testimony.owed.is_empty())
         {
             let asked = direct.asked.get(&part).map(|it| it.witnesses.seats).unwrap_or_default();
-            let owed = flow.testimony.seats() - asked;
             let overdue_at =
                 flow.testimony.requested_at + flow.outlook.trip + TUNING.short_patience;
             let is_overdue = !is_lagging && (flow.outlook.is_far || overdue_at <= now);
             let has_path = |&seat: &u8| paths.contact(topology.host(part, seat).0).is_some();
             let taken = &mut direct.more_witnesses[usize::from(flow.outlook.is_far)];
-            let room = if is_overdue { MAX_OVERDUE - *taken } else { 0 };
+            let room = if is_overdue { most - *taken } else { 0 };
             let bypassed = self.receipts.bypassed[part];
-            let overdue: Seats = (owed - bypassed).iter().filter(has_path).take(room).collect();
+            if room == 0 && bypassed.is_empty() {
+                continue;
+            }
+            let (owed, needed) = (flow.testimony.seats() - asked, flow.testimony.seats_in(needy));
+            let overdue: Seats =
+                ((owed & needed) - bypassed).iter().filter(has_path).take(room).collect();
             *taken += overdue.len();
             let seats = overdue | (owed & bypassed);
             if !seats.is_empty() {
