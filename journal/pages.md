@@ -50,6 +50,10 @@ A tenth of the lab's hosts are on no LAN, and each needs all 6.7 KB. With the lo
 | A volley, seeds 1 and 2 | 2.74 s, 3.20 s | 8.7, 24.0 | 34, 114 |
 | 40,000 hosts, seed 3 | 3.02 s | 0.1 | 0.6 |
 | 150,000 hosts, seed 3 | 3.54 s | 7.7 | 36 |
+| The same with a later closing rule, and the text sent again to far hosts | 3.74 s | 3.9 | 18 |
+| 20,000 hosts on even links that lose in bursts of 200 ms | 1.76 s | 0.0 | |
+
+On real sockets at 400,000 hosts, within an incident's load, 18 of a volley's 20 were verified, in a median of 4.1 s. Its sweep closed with 190 hosts pending, or about 5 in 10,000.
 
 **So a volley misses the target of 1 in 10,000 wherever the fleet has such a store.** Its answers list those hosts as unheard, and none was wrong. Ten plain sweeps would send the same bytes.
 
@@ -67,7 +71,8 @@ In a small fleet every host testifies in many queries. With 24 hosts and 255 que
 | 30 at once | 2.04 s | 24 | 192 kB |
 | 120 at once | 2.62 s | 11 | 163 kB |
 
-What limits the width at full size is the CPU of one machine that plays every host: 200 queries take about 91 CPU-seconds.
+On real sockets at 400,000 hosts, a sweep of 115 was verified in full by 3.8 s. One machine that plays every host needs about 91 CPU-seconds for 200.
+At 6,000 uneven hosts, two volleys of 200, a quarter with 600 matches, gave 254 verified, 140 refused and 6 `suspect`. Witnesses probably fill the narrow uplinks there, which was not traced.
 
 Standing texts for monitors were not built. Five hundred monitors every three minutes add about three questions to a sweep, or under 100 bytes.
 
