@@ -22,7 +22,7 @@ use tallyproof_question::KnownLists;
 use tallyproof_registry::{AgentId, QuerierId, RelayId};
 use tallyproof_sketch::{Proof, QueryId};
 use tokio::sync::mpsc::error::TryRecvError;
-use tokio::sync::{Mutex, mpsc, oneshot};
+use tokio::sync::{Mutex, mpsc, oneshot, watch};
 use tokio::time::{sleep_until, timeout_at};
 
 pub use self::role::Role;
@@ -51,6 +51,8 @@ pub struct Overlay {
     copies: Mutex<mpsc::UnboundedReceiver<(NodeId, Copies)>>,
     commands: mpsc::Sender<Command>,
     waker: Waker,
+    /// The one that the thread was last sent. A busy thread would take tens of milliseconds to say which it has.
+    topology: watch::Sender<Arc<Topology>>,
     scopes: Scopes,
     health: SharedRead<Health>,
     last_heard: SharedRead<(LastHeard, bool)>,
@@ -80,8 +82,14 @@ pub struct Findings {
     pub back_on: mpsc::Receiver<(Vec<AgentId>, Instant)>,
 }
 
-/// What a query collected, and where its late verdicts will come.
-type Outcome = (Box<Collected>, oneshot::Receiver<Box<Late>>);
+pub struct Outcome {
+    pub collected: Box<Collected>,
+    /// Where its late verdicts will come.
+    pub late: oneshot::Receiver<Box<Late>>,
+    /// Whether the last sweeper had begun on it.
+    pub was_resumed: bool,
+}
+
 type Reply = oneshot::Sender<Result<Outcome, Refusal>>;
 /// Takes datagrams, each with when it came.
 type HuntTap = std::sync::mpsc::SyncSender<(Instant, Vec<u8>)>;
@@ -113,7 +121,7 @@ impl Overlay {
         let (proven, proofs) = mpsc::channel(MAX_WAITING_FINDINGS);
         let (heard, back_on) = mpsc::channel(MAX_WAITING_FINDINGS);
         let (copied, copies) = mpsc::unbounded_channel();
-        let waker = link.relays.waker();
+        let (waker, latest) = (link.relays.waker(), watch::Sender::new(topology.clone()));
         std::thread::Builder::new().name("protocol".into()).spawn(move || {
             let driver = Driver::new(wrap_link(link));
             let mut querier = Querier::new(id, topology, rand::random());
@@ -134,6 +142,7 @@ impl Overlay {
                 copies: copies.into(),
                 commands,
                 waker,
+                topology: latest,
                 scopes,
                 health,
                 last_heard,
@@ -149,10 +158,11 @@ impl Overlay {
         asker: Asker,
         until: Instant,
     ) -> Result<Box<Collected>, Refusal> {
-        Ok(self.ask_and_listen((prompt, Vec::new(), None), asker, until).await?.0)
+        Ok(self.ask_and_listen((prompt, Vec::new(), None), asker, until).await?.collected)
     }
 
-    /// Like [`Self::ask`], for a caller who also wants the verdicts that come too late.
+    /// Like [`Self::ask`], for a caller who also wants the verdicts that come too late. If the
+    /// question can be [claimed](Self::claim), it is not asked anew.
     pub async fn ask_and_listen(
         &self,
         (prompt, lists, claim): (Prompt, KnownLists, Option<Claim>),
@@ -175,7 +185,15 @@ impl Overlay {
         question: (String, KnownLists),
         asker: &str,
     ) -> Result<Scope, Refusal> {
-        self.scopes.work_out(self.read(Querier::topology).await?, question, asker).await
+        let topology = self.topology.borrow().clone();
+        self.scopes.work_out(topology, question, asker).await
+    }
+
+    /// Later questions are scoped and swept under this version of the registry.
+    pub async fn set_topology(&self, topology: Arc<Topology>) {
+        let sent = topology.clone();
+        self.tell(|querier, _, _| querier.set_topology(sent)).await;
+        self.topology.send_replace(topology);
     }
 
     /// From now on, hosts' replies to hunts go there unread, as far as it has room.
@@ -224,9 +242,17 @@ impl Overlay {
         &self,
         read: impl FnOnce(&Querier) -> T + Send + 'static,
     ) -> Result<T, Refusal> {
+        self.begin_read(read).await.await.map_err(|_| stopped())
+    }
+
+    /// Reads ahead of all later commands, for a caller that need not wait for the value yet.
+    pub async fn begin_read<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Querier) -> T + Send + 'static,
+    ) -> oneshot::Receiver<T> {
         let (reply, value) = oneshot::channel();
         self.tell(move |querier, _, _| drop(reply.send(read(querier)))).await;
-        value.await.map_err(|_| stopped())
+        value
     }
 
     /// Reads what this querier's latest sweep heard, with when that began. `None` if it has only
@@ -346,7 +372,8 @@ fn stopped() -> Refusal {
 struct Thread<L> {
     driver: Driver<L>,
     querier: Querier,
-    waiting: HashMap<Ticket, (Reply, Asker)>,
+    /// Each with whether it was claimed.
+    waiting: HashMap<Ticket, (Reply, Asker, bool)>,
     /// By the answer.
     listening: HashMap<QueryId, oneshot::Sender<Box<Late>>>,
     proven: mpsc::Sender<Proof>,
@@ -416,6 +443,9 @@ impl<L: Link> Thread<L> {
             // Whoever asked has since found a saved answer, or has run out of time.
             Command::Ask { reply, .. } if reply.is_closed() => {}
             Command::Ask { question, claim, asker, until, reply } => {
+                if let Some(ticket) = claim.and_then(|it| self.querier.claim(now, it)) {
+                    return drop(self.waiting.insert(ticket, (reply, asker, true)));
+                }
                 let (prompt, scope) = *question;
                 // An asker's questions may have come through several queriers.
                 let is_own =
@@ -434,13 +464,14 @@ impl<L: Link> Thread<L> {
                 match ask(&mut self.querier, now, asked_ms, (prompt, scope), budget) {
                     Ok(ticket) => {
                         claim.inspect(|&claim| self.querier.allow_claim(ticket, claim));
-                        self.waiting.insert(ticket, (reply, asker));
+                        self.waiting.insert(ticket, (reply, asker, false));
                     }
                     Err(_) => drop(reply.send(Err(Refusal::overloaded()))),
                 }
             }
             Command::Claim(claim, asker, reply) => {
-                self.waiting.extend(self.querier.claim(now, claim).map(|it| (it, (reply, asker))));
+                self.waiting
+                    .extend(self.querier.claim(now, claim).map(|it| (it, (reply, asker, true))));
             }
             Command::Progress(question, reply) => {
                 let watched = self.waiting.iter().filter(|(_, it)| it.1.watched == Some(question));
@@ -473,8 +504,10 @@ impl<L: Link> Thread<L> {
                 return drop(self.heard.try_send((agents, began)));
             }
         };
-        if let Some((reply, _)) = self.waiting.remove(&ticket) {
-            reply.send(outcome).ok();
+        if let Some((reply, _, was_resumed)) = self.waiting.remove(&ticket) {
+            reply
+                .send(outcome.map(|(collected, late)| Outcome { collected, late, was_resumed }))
+                .ok();
         }
     }
 }

@@ -206,7 +206,8 @@ impl Querier {
         let (request, topology) = (query.request.clone(), Arc::clone(&receipts.topology));
         let heard = sampled.witnesses.len() as u32;
         let mut collected = Collected::new(asked, sampled, receipts.into(), self.earlier.clone());
-        (collected.complete, collected.direct_path.heard) = (true, heard);
+        (collected.complete, collected.was_looked_up) = (true, true);
+        collected.direct_path.heard = heard;
         collected.parts_not_awaited = (0..topology.parts.len()).collect();
         let closed_ms = (now - request.asked_at).as_millis() as u64;
         collected.timeline =

@@ -99,7 +99,7 @@ impl Rollout {
         let topology =
             Arc::new(run_blocking(move || Topology::new(&key, registry, Some(&earlier))).await);
         let shared = topology.clone();
-        self.overlay.tell(|querier, _, _| querier.set_topology(shared)).await;
+        self.overlay.set_topology(shared).await;
         self.fleet.set_in_force(in_force);
         tracing::info!(version, "queries now use this registry");
         topology

@@ -54,6 +54,8 @@ pub struct Collected {
     pub timeline: Timeline,
     /// Whether the querier was frozen in the sweep, or ended it early.
     pub was_interrupted: bool,
+    /// Whether just the hosts in its scope were asked, with no relay.
+    pub was_looked_up: bool,
     pub(super) proofs: Vec<Proof>,
     pub(super) suspected_relays: Vec<String>,
     pub(super) suspected_forgers: Vec<String>,
@@ -128,6 +130,7 @@ impl Collected {
             waited_for: WaitedFor::default(),
             timeline: Timeline::default(),
             was_interrupted: false,
+            was_looked_up: false,
             proofs: Vec::new(),
             suspected_relays: Vec::new(),
             suspected_forgers: Vec::new(),
