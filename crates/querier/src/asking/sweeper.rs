@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
+use futures_util::{FutureExt, StreamExt, future::OptionFuture, stream::FuturesUnordered};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tallyproof_api::refusal::RefusalCode;
@@ -37,7 +37,7 @@ use crate::deadlines::ledger_deadline;
 use crate::fleet::clones::{Clones, Listened, Newcomer};
 use crate::fleet::presence::hosts::LastSweep;
 use crate::fleet::registry::Fleet;
-use crate::overlay::{Asker, Overlay, WatchId};
+use crate::overlay::{self, Asker, Overlay, WatchId};
 use crate::refusal::Refusal;
 use crate::{freshness, known_paths, lists};
 
@@ -540,7 +540,7 @@ impl Sweeper {
         let outsiders = self.standing.outsiders.known().await?;
         let mut peers = [self.ledger.watch_leader(), self.overlay.role.watch()];
         let had_peers = peers.iter_mut().all(|it| it.borrow_and_update().is_some());
-        let first_ping = self.overlay.read(Querier::latest_ping).await?;
+        let first_ping = self.overlay.begin_read(Querier::latest_ping).await;
         let lists = lists::for_sweep(&self.ledger, &prompt, Instant::now() + within / 4).await;
         let (mut collected, late, mut known, asked) = loop {
             let prepared = self.standing.prepare(Instant::now() + CATCHES_UP_WITHIN).await;
@@ -550,15 +550,15 @@ impl Sweeper {
             let claim = claim_for((claim, prepared.indicators_of(&prompt), lists.is_some()));
             let question = (prompt.clone(), lists.clone().unwrap_or_default(), Some(claim));
             let sweep = async {
-                match self.overlay.claim(claim, asker()).await {
-                    Some(resumed) => Ok((resumed?, true)),
-                    None if is_repeat && within < TIME_TO_ASK_AGAIN => Err(sweeper_late()),
-                    None => {
-                        Ok((self.overlay.ask_and_listen(question, asker(), until).await?, false))
-                    }
+                if is_repeat && let Some(resumed) = self.overlay.claim(claim, asker()).await {
+                    return resumed;
                 }
+                if is_repeat && within < TIME_TO_ASK_AGAIN {
+                    return Err(sweeper_late());
+                }
+                self.overlay.ask_and_listen(question, asker(), until).await
             };
-            let (((mut collected, late), was_resumed), mut known) =
+            let (overlay::Outcome { mut collected, late, was_resumed }, mut known) =
                 tokio::try_join!(sweep, self.standing.confirm(&prompt, &prepared, until).map(Ok))?;
             if was_resumed {
                 tracing::info!(id = %collected.answer_id(), "answered by resuming a sweep");
@@ -575,6 +575,7 @@ impl Sweeper {
                 break (collected, late, known, asked);
             }
         };
+        let first_ping = first_ping.await.unwrap_or_default();
         // Relays can take a querier's routes, but not its peers too.
         let was_cut_off = (!had_peers || peers.iter().any(|it| it.borrow().has_changed()))
             && !self.overlay.read(move |it| it.has_kept_its_routes_since(first_ping)).await?;
@@ -583,6 +584,8 @@ impl Sweeper {
         }
         note_asker(&self.overlay, &prompt, asker).await;
         let passed_on = self.standing.pass_on(&prompt, &known, until);
+        // A lookup has shown relays nothing, and has heard only runs with leave.
+        let passed_on = OptionFuture::from((!collected.was_looked_up).then_some(passed_on));
         let (doubts, was_interrupted) = (self.clones.doubts(asked), collected.was_interrupted);
         let fleet = self.fleet.clone();
         let outsiders = known.outsiders.take().unwrap_or(outsiders);
