@@ -142,7 +142,7 @@ mod tests {
     use crate::UdpLink;
 
     #[test]
-    fn it_carries_every_copy_both_ways_and_is_woken_with_its_link() {
+    fn a_porter_carries_every_copy_both_ways_and_is_woken_with_its_link() {
         let [(mut first, from, waker), (mut second, to, _)] = [(); 2].map(|()| {
             let link = UdpLink::bind(([127, 0, 0, 1], 0).into()).unwrap();
             let (address, waker) = (link.local_address().unwrap(), link.waker());

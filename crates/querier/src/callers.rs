@@ -216,7 +216,8 @@ pub fn count_result() -> Result<(), Refusal> {
 
 fn count(spent: fn(&mut Used) -> &mut Instant, rate: u32, what: &str) -> Result<(), Refusal> {
     let Some(share) = present() else { return Ok(()) };
-    let ((at_once, apart), now, mut used) = (share.limits.changes, Instant::now(), share.used());
+    // The clock is read under the lock, or a request that overtook this one would leave it in debt.
+    let ((at_once, apart), mut used, now) = (share.limits.changes, share.used(), Instant::now());
     let (apart, spent) = (apart / rate, spent(&mut used));
     let until = now.max(*spent) + apart;
     if until > now + apart * at_once {

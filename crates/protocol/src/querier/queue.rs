@@ -17,7 +17,10 @@ use crate::{
 /// One byte of an answer's ID tells apart a query's callers, under each of its sweepers.
 pub const MAX_CALLERS: u8 = u8::MAX / (MAX_TAKEOVERS + 1) + 1;
 
-const PAUSES_TO_GATHER: u32 = 12;
+const PAUSES_TO_GATHER: u32 = 25;
+
+/// A large volley reaches the queue less evenly, and has more to lose by being split.
+const QUESTIONS_PER_PAUSE: u32 = 32;
 
 /// Identifies a question until it is answered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -105,8 +108,9 @@ impl Queue {
     /// When the questions that come together are all here: once none has come for `pause`, or the first
     /// has waited for many such.
     pub fn gathered_at(&self, pause: Duration) -> Option<Time> {
+        let pauses = 1 + self.len() as u32 / QUESTIONS_PER_PAUSE;
         let times = self.0.iter().map(|it| it.asked_at);
-        Some((times.clone().max()? + pause).min(times.min()? + PAUSES_TO_GATHER * pause))
+        Some((times.clone().max()? + pauses * pause).min(times.min()? + PAUSES_TO_GATHER * pause))
     }
 
     pub fn has_narrow(&self) -> bool {

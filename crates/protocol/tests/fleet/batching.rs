@@ -314,7 +314,7 @@ fn a_volley_that_trickles_in_shares_one_sweep_but_a_steady_stream_does_not_hold_
         world.sweeps[before].sweep.queries()
     };
     assert_eq!(ask(20), 20);
-    assert!((20..30).contains(&ask(60)));
+    assert!((45..55).contains(&ask(60)));
 }
 
 #[test]

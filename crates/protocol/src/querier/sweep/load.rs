@@ -150,7 +150,9 @@ impl OpenSweep {
             };
         }
         // A query that has spent much of its time in the queue does not show that the fleet is too slow.
-        let was_rushed = self.queries[index].request.deadline - self.started_at < 3 * TUNING.lag;
+        let request = &self.queries[index].request;
+        let was_rushed = request.deadline - self.started_at < 3 * TUNING.lag
+            || self.started_at - request.asked_at > TUNING.lag / 2;
         self.was_too_late |= is_merely_late && (!was_rushed || self.lacks_most());
         self.report_lag(now, fleet);
         let query = &self.queries[index];
