@@ -27,6 +27,7 @@ pub struct Canaries {
 struct Owed {
     /// Any one of the store's.
     part: usize,
+    is_far: bool,
     next_at: Time,
     /// When it is given up. `None` until it has had a neighbour to ask.
     until: Option<Time>,
@@ -38,19 +39,21 @@ impl Canaries {
     pub fn want(
         &mut self,
         asked: impl Iterator<Item = usize>,
-        (receipts, flows): (&Receipts, &[Flow]),
+        (receipts, is_far): (&Receipts, impl Fn(usize) -> bool),
         paths: &Paths,
     ) {
         let is_new = !std::mem::replace(&mut self.has_begun, true);
         let down = paths.down().take_while(|_| is_new);
         let down = down.filter(|&it| receipts.presence(it) == Some(Presence::Unheard));
         let down = down.filter_map(|it| Some(receipts.topology.place(it)?.part as usize));
-        let far = (0..flows.len()).take_while(|_| is_new).filter(|&it| flows[it].outlook.is_far);
+        let far =
+            (0..receipts.topology.parts.len()).take_while(|_| is_new).filter(|&it| is_far(it));
         for part in asked.chain(down).chain(far) {
             let store = receipts.topology.parts[part].id.store;
             if !self.answered.contains(&store) {
                 self.owed.entry(store).or_insert(Owed {
                     part,
+                    is_far: is_far(part),
                     next_at: Time::default(),
                     until: None,
                 });
@@ -77,7 +80,7 @@ impl Canaries {
             if is_due && lacking().next().is_some() {
                 let is_heard =
                     parts().any(|it| flows[it].heard > 0 || !receipts.bypassed[it].is_empty());
-                let running = |part: usize| match (is_heard, flows[part].outlook.is_far) {
+                let running = |part: usize| match (is_heard, owed.is_far) {
                     (false, true) => flows[part].expected,
                     _ => receipts.seats(part, Presence::Heard),
                 };

@@ -260,7 +260,9 @@ impl OpenSweep {
         let Direct { canaries, asked, waits, .. } = &mut self.direct;
         let round_trip = |part| round_trip((part, &self.flows[part]), topology, paths);
         let lacking = asked.iter().filter(|it| !it.1.receipts.seats.is_empty());
-        canaries.want(lacking.map(|it| *it.0), (receipts, &self.flows), paths);
+        let is_far =
+            |it: usize| self.flows[it].outlook.trip > self.median_trip + TUNING.short_patience;
+        canaries.want(lacking.map(|it| *it.0), (receipts, is_far), paths);
         let sweep = (&self.signed, receipts, &self.flows[..]);
         let owed = canaries.send(now, sweep, (paths, round_trip), rng, out);
         waits.extend(owed.into_iter().map(|(part, until)| Wait {
