@@ -29,6 +29,8 @@ const WANTED_FOR: Duration = Duration::from_secs(25 * 3600);
 const PAUSE_FOR_EACH_SECOND_OF_CPU: u32 = 4000;
 /// A thread's timeout does not advance while the host is suspended.
 const MAX_PAUSE: Duration = Duration::from_secs(30);
+/// Only what is filled takes memory. glibc would keep a block of under 32 MiB after it was freed.
+const RESERVED_BYTES: usize = 33 << 20;
 const UNPOISONED: &str = "nothing panics while holding the libraries";
 
 /// Its thread stops when this is dropped.
@@ -112,8 +114,9 @@ impl Libraries {
             .map(|it| it.unwrap_or_else(|| "its scan for libraries has yet to end".into()))
     }
 
-    pub(crate) fn is_pending(&self) -> bool {
-        matches!(self.0.latest(), Err(None))
+    /// Whether a scan is still to come, or has ended since [`Self::take_change`].
+    pub(crate) fn is_awaited(&self) -> bool {
+        matches!(self.0.latest(), Err(None)) || self.0.state().has_changed
     }
 
     /// The fact `library_scan`.
@@ -193,7 +196,8 @@ impl Shared {
     fn each(&self, list: Arc<List>, visit: impl FnMut(Library<&str>)) -> io::Result<()> {
         let held = list.clone();
         let bytes = self.disk.wait_for(move || {
-            let (mut file, mut bytes) = (held.file.lock().expect(UNPOISONED), Vec::new());
+            let (mut file, mut bytes) =
+                (held.file.lock().expect(UNPOISONED), Vec::with_capacity(RESERVED_BYTES));
             file.rewind().and_then(|()| file.read_to_end(&mut bytes)).map(|_| bytes)
         })?;
         list.listed.libraries(&bytes).ok_or(io::ErrorKind::InvalidData)?.for_each(visit);

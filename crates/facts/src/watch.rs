@@ -126,7 +126,7 @@ impl Watcher {
     /// been read since [`Self::changed`]. A source that has failed has been read.
     pub fn is_awaiting(&self, fact: &str) -> bool {
         if fact == LIBRARIES {
-            return self.libraries.as_ref().is_some_and(|it| it.is_pending());
+            return self.libraries.as_ref().is_some_and(|it| it.is_awaited());
         } else if fact == SYSTEM_PACKAGES {
             return self.is_awaiting("packages") || self.is_awaiting("os");
         }

@@ -130,3 +130,19 @@ impl Tally {
         self.starts = self.starts.saturating_add(other.starts);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_process_reads_the_same_with_or_without_its_parent_in_releases_that_keep_none() {
+        let orphan = Process { name: "sh", ..Process::default() };
+        let child = Process { parent: Some(Parent { name: "java", is_cut: false }), ..orphan };
+        for process in [orphan, child] {
+            let key = Sighting::Process(process).key();
+            assert_eq!(Sighting::from_key(&key), Some(Sighting::Process(process)));
+            assert_eq!(postcard::from_bytes(&key), Ok(Sighting::Process(orphan)));
+        }
+    }
+}

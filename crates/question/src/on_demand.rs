@@ -11,6 +11,8 @@ use crate::{Covered, FACT_GAPS, Host, Question, Record, Rows, packed, shapes};
 pub const LIBRARIES: &str = "libraries";
 pub const SYSTEM_PACKAGES: &str = "system_packages";
 pub const DELETED_LIBRARIES: &str = "deleted_libraries";
+/// Enough to compare the version of every library once.
+const STEPS_PER_BYTE_OF_LIBRARIES: usize = 3;
 const PROCESSES: &str = "processes";
 
 /// Which of them a question reads.
@@ -54,7 +56,7 @@ impl Question {
             let covered = Rows::fill(list, shapes::of(LIBRARIES), is_needed, |rows| {
                 record.libraries(demand.libraries.then_some(rows))
             });
-            more_steps += out.len() - start;
+            more_steps += STEPS_PER_BYTE_OF_LIBRARIES * (out.len() - start);
             if covered == Covered::Nothing || !demand.libraries {
                 facts.remove(LIBRARIES);
             }
