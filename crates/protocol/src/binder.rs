@@ -55,7 +55,7 @@ struct Sheaf<L, R> {
 
 pub enum Due<L, R> {
     /// The sweep can be read. These requests came for it, by link and oldest first.
-    Whole(SignedSweep, Vec<(L, VecDeque<R>)>),
+    Whole(Box<SignedSweep>, Vec<(L, VecDeque<R>)>),
     /// This link's latest request is still short of so many pages, and came in so many copies.
     Short { sweep: SweepId, request: R, pages: usize, copies: usize },
 }
@@ -70,7 +70,10 @@ impl<L: Copy + Eq, R: Clone> Binder<L, R> {
     pub fn take(&mut self, now: Time, link: L, page: Page) {
         let (bundle, at) = self.sheaf(now, link, page.sweep);
         let sheaf = &mut bundle.sheaves[at];
-        if sheaf.pages.len() < MAX_PAGES && sheaf.pages.iter().all(|it| it.number != page.number) {
+        if !bundle.is_whole
+            && sheaf.pages.len() < MAX_PAGES
+            && sheaf.pages.iter().all(|it| it.number != page.number)
+        {
             sheaf.pages.push(page);
             sheaf.began_at.get_or_insert(now);
             sheaf.quiet_at = sheaf.quiet_at.map(|_| now + QUIET);
@@ -101,8 +104,12 @@ impl<L: Copy + Eq, R: Clone> Binder<L, R> {
             sheaf.quiet_at = can_ask.then(|| sheaf.quiet_at.unwrap_or(now + QUIET));
             return None;
         }
-        let whole = bundle.sweep.clone();
-        self.bundles.retain(|it| it.id != id || it.has_requests());
+        if bundle.has_requests() {
+            return bundle.sweep.clone();
+        }
+        let whole = bundle.sweep.take();
+        self.bundles.retain(|it| it.id != id);
+        self.forget_old(now);
         whole
     }
 
@@ -124,7 +131,7 @@ impl<L: Copy + Eq, R: Clone> Binder<L, R> {
         if self.bundles[at].is_whole {
             let Bundle { sweep, sheaves, .. } = self.bundles.remove(at);
             let requests = sheaves.into_iter().map(|it| (it.link, it.requests));
-            return Some(Due::Whole(sweep?, requests.collect()));
+            return Some(Due::Whole(sweep?.into(), requests.collect()));
         }
         let bundle = &mut self.bundles[at];
         let at = bundle.sheaves.iter().position(|it| it.quiet_at.is_some_and(|due| due <= now))?;
@@ -238,9 +245,7 @@ impl<L, R> Bundle<L, R> {
         let pages = self.pages_with(at);
         match self.sweep.as_ref().and_then(SignedSweep::pages) {
             _ if pages.len() < imprint.needed() => Err(Unbound::TooFew),
-            Some(known) if pages.iter().all(|&it| known.page(self.id, it.number) == *it) => {
-                Ok(Arc::clone(known))
-            }
+            Some(known) if known.has(&pages) => Ok(Arc::clone(known)),
             _ => imprint.bind(&pages),
         }
     }

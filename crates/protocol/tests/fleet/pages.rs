@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// Question `n` has `n` matches. The first twenty have ten hashes each.
-fn volley() -> Vec<String> {
+pub fn volley() -> Vec<String> {
     let hashes = |n: u8| (0..10).map(move |at| format!("'{}'", blake3::hash(&[n, at])));
     let long =
         (0..20).map(|n| format!("n < {n} || host in [{}]", Vec::from_iter(hashes(n)).join(",")));
@@ -25,7 +25,9 @@ fn volley() -> Vec<String> {
 /// Two of every three hosts are on their store's LAN. A first sweep has shown that all read pages.
 fn world(hosts: usize, stores: usize, seed: u64) -> World {
     let mut world = World::with_stores(hosts, stores, 12, 3, seed);
-    (0..hosts).filter(|n| n / stores % 3 > 0).for_each(|n| world.plug(n, (n % stores) as u32));
+    (0..hosts)
+        .filter(|n| !(n / stores).is_multiple_of(3))
+        .for_each(|n| world.plug(n, (n % stores) as u32));
     world.wait(2);
     (0..3).for_each(|_| assert_exactly(&world.ask("n < 0"), 0));
     world.wait(2);
@@ -46,7 +48,7 @@ fn ask_in_one_sweep(world: &mut World, questions: &[String]) -> (SignedSweep, Ve
     (sweep.clone(), answers)
 }
 
-fn page_in(sent: Sent<'_>) -> Option<Page> {
+pub fn page_in(sent: Sent<'_>) -> Option<Page> {
     match sent.frame().kind {
         Kind::ToAgent => match sent.frame().peek()? {
             ToAgent::Page { page, .. } => Some(page),
@@ -56,7 +58,10 @@ fn page_in(sent: Sent<'_>) -> Option<Page> {
             Down::Page(page) => Some(page),
             _ => None,
         },
-        _ => sent.message(Kind::PageOnLan),
+        _ => {
+            let (sweep, number) = sent.message(Kind::PageOnLan)?;
+            Some(Page { sweep, number, bytes: sent.frame().sweep.to_vec().into() })
+        }
     }
 }
 
@@ -126,11 +131,13 @@ fn a_relay_that_forges_pages_spoils_none_that_the_others_bring() {
 fn a_segment_on_which_every_page_is_forged_is_heard_host_by_host() {
     let mut world = world(60, 1, 5);
     let lan_key = LinkKey::of_store(&key(0).question_secret(), world.registry.agents[0].store);
-    world.meddle(move |sent, out| match sent.message(Kind::PageOnLan) {
-        Some(page) => out.write(sent.datagram.to, 1, |to| {
-            lan_key.write(to, Kind::PageOnLan, sent.frame().id, &spoiled(page), &[])
-        }),
-        None => sent.pass(out),
+    world.meddle(move |sent, out| {
+        match page_in(sent).filter(|_| sent.frame().kind == Kind::PageOnLan).map(spoiled) {
+            Some(Page { sweep, number, bytes }) => out.write(sent.datagram.to, 1, |to| {
+                lan_key.write(to, Kind::PageOnLan, sent.frame().id, &(sweep, number), &bytes)
+            }),
+            None => sent.pass(out),
+        }
     });
     ask_in_one_sweep(&mut world, &volley());
 }
