@@ -39,7 +39,7 @@ The tree had 20,277 files: packages from Maven Central, npm and PyPI as their ow
 
 All 115 jars of `mvn dependency:list` were found with their versions, and every module that `go version -m` prints. No program of Go before 1.18 could be built here, so the reader of that older layout is untried.
 
-Rust has no well-kept crate for Maven's order. `maven-version` and `mvn_version` each differed from Maven 3.8.7 on 91 of 2,300 pairs, of real versions and of common qualifiers. Maven now takes `.RC1` as `-RC1`. Rewriting every dot before a letter left 19, all with `.redhat-00001`, where Maven keeps the dot. With that exception there are @MVN@.
+Rust has no well-kept crate for Maven's order. `maven-version` and `mvn_version` each differed from Maven 3.8.7 on 91 of 2,300 pairs, of real versions and of common qualifiers. Maven now takes `.RC1` as `-RC1`. Rewriting every dot before a letter left 19, all with `.redhat-00001`, where Maven keeps the dot. With that exception there are none.
 
 Five published tables, by Wiz Research and Datadog Security Labs, and four OSV records from osv.dev's test data were read. 221 variants of such files, as Windows and spreadsheets save them, gave no misreading. 54 were refused with the cause, most for a name that no registry allows.
 

@@ -5,7 +5,7 @@ from typing import Literal
 
 import msgspec
 
-ListKind = Literal["addresses", "domains", "hashes", "text"]
+ListKind = Literal["addresses", "domains", "hashes", "text", "packages"]
 
 MOST_ENTRIES = 200_000
 
