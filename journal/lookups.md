@@ -21,9 +21,9 @@ What settled it is that a lookup can be made to **answer only when it has nothin
 
 ## Details that mattered
 
-- **A race, and not a timeout.** A slow host, or one behind a satellite, needs more than the 0.3 s after which the question joins a sweep. Giving the lookup up then would cost such a host a sweep's wait and two more round trips. So both go on, and the first answer stands. The sweep's query is then wasted.
+- **A race, and not a timeout.** A slow host needs more than the round trip and 0.3 s after which the question joins a sweep. Giving the lookup up then would cost such a host a sweep's wait and two more round trips. So both go on, and the first answer stands. The sweep's query is then wasted. With a flat 0.3 s, lookups at full size started sweeps of their own, so far hosts now get their round trip.
 - **A run number of their own.** With the sweeps' numbers, 200 lookups in an instant would have put a sweep that was still on its way behind a host's replay window. An agent evicts open sweeps from its fullest run, so lookups also evict only each other.
-- **The first rule for the hidden fifth was too weak.** It let any sound sweep vouch for 2 s. Sweeps start about every 0.7 s, so relays could have hidden a fifth from two in three, and had nearly every lookup verified. Now a sweep that is late by a fifth stops lookups for 10 s.
+- **The first rule for the hidden fifth was too weak.** It let any sound sweep vouch for 2 s. Sweeps start about every 0.7 s, so relays could have hidden a fifth from two in three, and had nearly every lookup verified. Now a sweep that gives up on a fifth stops lookups for 10 s. At first one that was merely late by a fifth did too, and at full size a volley of long questions then sent the lookups into sweeps for 6 s.
 - **The 2 s count from when the sweep reached 82%,** and not from its start. Under load at full size that takes about 1.1 s, and the next sweep starts only afterwards, so the first way would have left gaps.
 - **At first a fleet of up to 16 hosts was never swept for a question** while a sweep vouched for it, so its relays went untested. A lookup now takes at most a tenth of the fleet.
 
@@ -41,5 +41,8 @@ An incident's load without monitors, for 30 s, with five queriers and the uneven
 | 15,000 | 300 of 300 | 0.13 s | 2.07 s | 2.66 s |
 | 15,000 | 300 of 300 | 0.10 s | 1.99 s | 2.46 s |
 | 12,000, with wide sweeps, which filled the cores | 300 of 300 | 0.23 s | 2.59 s | 2.22 s |
+
+At 400,000 agents on 32 quiet cores, also without monitors, one run of `c17c2856` verified 300 of 300, with a median of 0.37 s and a p99 of 2.25 s. That was before the later hedge and the narrower doubt above.
+A question then also made four round trips to the protocol's thread before it was asked, and waited for two saves after it, while that thread was busy with sweeps. A lookup now makes one, and waits for neither.
 
 A lookup's evidence takes 1.8 kB at 400,000 hosts. `tallyproof verify` and the Python verifier accept it unchanged.

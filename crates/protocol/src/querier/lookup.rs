@@ -45,11 +45,12 @@ const LEAST_MEMBERS_PER_HOST: usize = 10;
 /// For how long it counts that a sweep has shown relays not to be hiding the fleet.
 const VOUCHES_FOR: Duration = Duration::from_secs(2);
 
-/// No sweep vouches for this long after one was late by a fifth. Relays could otherwise hide that from all
+/// No sweep vouches for this long after one has given up on a fifth. Relays could otherwise hide that from all
 /// but every third sweep, and have most lookups verified.
 const DOUBTED_FOR: Duration = Duration::from_secs(10);
 
-/// A question joins a sweep too once this share of its time has passed.
+/// A question joins a sweep too once a reply is overdue. It waits for that only as long as leaves it the usual
+/// time, or for this share of its own.
 const SHARE_ALONE: f64 = 1.0 / 16.0;
 
 #[derive(Default)]
@@ -129,16 +130,18 @@ impl Querier {
         *number += 1;
         lately.retain(|it| now - it.0 < PER);
         lately.extend(hosts.iter().map(|it| (now, topology.registry.agents[it.index()].store)));
+        let round_trip = self.paths.round_trip(hosts.iter().copied()).unwrap_or(TUNING.initial_rtt);
+        let spare = time.saturating_sub(TUNING.usual_time).max(time.mul_f64(SHARE_ALONE));
         open.push(Lookup {
             ticket,
             signed,
             query,
             receipts: Receipts::new(topology, &Absences::default())
                 .with_runs(Arc::clone(&self.fleet.runs.with_leave)),
-            round_trip: self.paths.round_trip(hosts.iter().copied()).unwrap_or(TUNING.initial_rtt),
+            round_trip,
             has_testified: hosts.into_iter().map(|it| (it, false)).collect(),
             ask_at: now,
-            join_at: Some(now + time.mul_f64(SHARE_ALONE)),
+            join_at: Some(now + spare.min(round_trip + TUNING.short_patience)),
         });
         None
     }
@@ -152,7 +155,10 @@ impl Querier {
         }
         let (is_short, in_time) =
             (sweep.receipts.may_lack_a_fifth(), sweep.spread + TUNING.long_patience);
-        if is_short && sweep.awake_for(now) < in_time {
+        // What is merely late is hidden from no answer.
+        let is_waiting =
+            !sweep.awaited().is_empty() && !sweep.queries.iter().any(|it| it.is_answered);
+        if is_short && (is_waiting || sweep.awake_for(now) < in_time) {
             return;
         }
         judged.retain(|&it| now - it < TUNING.listen_for);

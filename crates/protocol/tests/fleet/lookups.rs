@@ -152,3 +152,18 @@ fn a_host_is_looked_up_while_the_queue_has_no_room() {
     assert_exactly(&answer, 1);
     assert!(was_looked_up(&answer));
 }
+
+#[test]
+fn a_fifth_that_is_late_but_in_time_for_its_answer_stops_no_lookups() {
+    let mut world = fleet();
+    let (first, began) = (world.agent_port(0), world.now);
+    // Half of the stores trickle in over 2.6 s, so the sweep lacks a fifth for over 1.4 s.
+    world.queue = Box::new(move |sent| {
+        let late = sent.from.checked_sub(first).filter(|n| n % 20 < 10 && !is_direct(sent));
+        Some(late.map_or(ms(0), |n| began + ms(n as u64 / 20 * 90) - sent.now))
+    });
+    assert_exactly(&world.ask("n < 0"), 0);
+    world.heal();
+    assert_exactly(&world.ask("n < 0"), 0);
+    assert!(was_looked_up(&world.ask("host == 'h19' && n > 0")));
+}
