@@ -40,7 +40,7 @@ pub struct QuerierConfig {
     /// The most questions in flight at this querier. One token can take at most half.
     #[serde(default = "default_max_in_flight")]
     pub max_in_flight: usize,
-    /// How many threads check receipts and witnesses. Defaults to half of the cores, and at most 8.
+    /// How many threads check receipts and witnesses. Defaults to half of the cores, and at most 16.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sweep_threads: Option<NonZeroUsize>,
     /// How long a host counts as switched off once it has given notice here.
@@ -110,7 +110,7 @@ pub struct Peer {
 impl QuerierConfig {
     pub(crate) fn sweep_threads(&self) -> NonZeroUsize {
         let half = std::thread::available_parallelism().map_or(1, |cores| cores.get() / 2);
-        self.sweep_threads.or(NonZeroUsize::new(half.min(8))).unwrap_or(NonZeroUsize::MIN)
+        self.sweep_threads.or(NonZeroUsize::new(half.min(16))).unwrap_or(NonZeroUsize::MIN)
     }
 
     pub fn load(path: &Path) -> Result<Self> {

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use serde::{Deserialize, Serialize};
 use tallyproof_sketch::NamedRelay;
 
-use super::{LastHeard, Querier, blame::Accusations, fleet_state::Learned};
+use super::{LastHeard, Querier, accusations::Accusations, fleet_state::Learned};
 use crate::tuning::TUNING;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use std::{
 
 use tallyproof_registry::AgentId;
 
-use super::{Querier, sweep::OpenSweep};
+use super::{Querier, receipts::Receipts};
 use crate::Time;
 
 #[derive(Default)]
@@ -24,16 +24,19 @@ pub struct Runs {
 }
 
 impl Runs {
-    /// Call it before the sweep is dropped.
-    pub fn note_strays(&mut self, sweep: &mut OpenSweep) {
-        let OpenSweep { receipts, runs_noted, started_at, .. } = sweep;
+    /// Takes a sweep's receipts, but for the hosts that have been looked at before.
+    pub fn note_strays(
+        &mut self,
+        (receipts, started_at): (&Receipts, Time),
+        runs_noted: &mut BTreeSet<AgentId>,
+    ) {
         // Each is judged once, since a run that has leave now will lack it after its handover.
         let new = receipts.with_other_runs().filter(|&it| runs_noted.insert(it));
         let strays =
             new.filter(|&it| !receipts.has_leave(it) && !receipts.may_have_lost_leave_of(it));
         for agent in strays {
-            let latest = self.strays.entry((agent, receipts.run(agent))).or_insert(*started_at);
-            *latest = (*latest).max(*started_at);
+            let latest = self.strays.entry((agent, receipts.run(agent))).or_insert(started_at);
+            *latest = (*latest).max(started_at);
         }
     }
 }
@@ -75,7 +78,7 @@ impl Querier {
     /// Each has the start of the latest sweep that it answered.
     pub fn take_strays(&mut self) -> BTreeMap<(AgentId, u32), Time> {
         let sweeps = self.closed.iter_mut().chain(&mut self.sweeps);
-        sweeps.for_each(|it| self.fleet.runs.note_strays(it));
+        sweeps.for_each(|it| it.note_strays(&mut self.fleet.runs));
         std::mem::take(&mut self.fleet.runs.strays)
     }
 }

@@ -12,14 +12,16 @@ mod direct;
 mod flow;
 mod hiding;
 mod lag;
+mod learned;
+mod listening;
 mod load;
 mod low_ranks;
+mod obstacle;
 mod opening;
 mod orders;
 mod own_time;
 mod patience;
 mod query;
-mod receipts;
 mod replies;
 mod reports;
 mod resuming;
@@ -53,25 +55,24 @@ use self::{
     patience::Terms,
     reports::Reports,
     routes::Orders,
-    survey::{ROUTES_TO_RELAY, Survey},
+    survey::Survey,
     texts::Texts,
     timeline::Milestones,
 };
-pub use self::{
-    load::Busy,
-    query::OpenQuery,
-    receipts::{Absences, Opened, Presence, Receipts},
-    testimony::CHECKED_HOSTS,
-    texts::Named,
-    timeline::Timeline,
-};
+pub use self::{load::Busy, obstacle::find_obstacle, query::OpenQuery};
 use super::{
-    Topology, fleet_state::FleetState, late::Listener, overload::Stage, pace::Size, queue::Request,
+    Topology,
+    fleet_state::FleetState,
+    late::Listener,
+    overload::Stage,
+    pace::Size,
+    queue::Request,
+    receipts::{Opened, Presence, Receipts},
 };
 use crate::{
     Outbox, Time,
     tuning::TUNING,
-    wire::{Contents, Extent, Mac, PartId, SignedSweep, Sweep},
+    wire::{Contents, Extent, Mac, SignedSweep, Sweep},
 };
 
 /// Orders that fall due within this time leave together, and share datagrams.
@@ -92,7 +93,7 @@ pub struct OpenSweep {
     pub first_ping: u64,
     pub receipts: Arc<Receipts>,
     /// The hosts whose run has been looked at for [`crate::Querier::take_strays`].
-    pub runs_noted: BTreeSet<AgentId>,
+    runs_noted: BTreeSet<AgentId>,
     pub queries: Vec<OpenQuery>,
     /// The senders and MACs of the datagrams that have been taken, so that their copies are dropped
     /// cheaply. A copy is not authenticated, so it counts only for the relay that sent the first.
@@ -499,52 +500,8 @@ impl OpenSweep {
             && (is_idle || now - self.started_at >= TUNING.sweep_lifetime)
     }
 
-    pub fn better_primaries(&self) -> impl Iterator<Item = (PartId, RelayId)> {
-        let flows = self.receipts.topology.parts.iter().zip(&self.flows);
-        flows.filter_map(|(part, flow)| Some((part.id, flow.carriers.better_primary(flow.heard)?)))
-    }
-
     pub fn lacks_most(&self) -> bool {
         self.survey.pending > self.heard
-    }
-
-    /// The parts that should have been running, and brought nothing.
-    pub fn lost_parts(&self) -> impl Iterator<Item = PartId> {
-        let flows = self.receipts.topology.parts.iter().zip(&self.flows);
-        flows.filter(|(_, it)| it.is_silent() && it.lacks_most()).map(|it| it.0.id)
-    }
-
-    /// Each part that has brought witnesses and was asked for them over every route, with the first
-    /// few of their hosts. A store's parts share its uplink and its relays' budgets, so all of them
-    /// must have kept up, and so must the fleet.
-    pub fn witnessed(&self) -> impl Iterator<Item = (usize, Vec<AgentId>)> {
-        let topology = &self.receipts.topology;
-        let hosts = move |(part, flow): (usize, &Flow)| {
-            (
-                part,
-                flow.testimony.testified.keys().map(|&seat| topology.host(part, seat).0).collect(),
-            )
-        };
-        let store = |part: usize| topology.parts[part].id.store;
-        let flows = self.flows.iter().enumerate();
-        let behind: BTreeSet<_> =
-            flows.clone().filter(|(_, it)| !it.kept_up()).map(|(part, _)| store(part)).collect();
-        flows
-            .filter(|_| !self.is_lagging())
-            .filter(|(_, it)| usize::from(it.testimony.repeats) >= ROUTES_TO_RELAY)
-            .filter(move |&(part, it)| {
-                !it.testimony.testified.is_empty() && !behind.contains(&store(part))
-            })
-            .map(hosts)
-    }
-
-    /// The hosts that were heard although they had given notice of being off.
-    pub fn back_on(&self) -> Vec<AgentId> {
-        let Receipts { topology, noticed, .. } = &*self.receipts;
-        let heard = |part| {
-            topology.agents(part, noticed[part] & self.receipts.seats(part, Presence::Heard))
-        };
-        (0..noticed.len()).flat_map(heard).collect()
     }
 
     /// The store that a query waited for longest, for its receipts or its witnesses.

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use super::{Flow, Presence, Receipts, carriers::Carriers, receipts::Opened};
+use super::{Flow, Opened, Presence, Receipts, carriers::Carriers};
 use crate::{
     Time,
     querier::{

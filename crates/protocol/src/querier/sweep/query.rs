@@ -9,11 +9,12 @@ use tallyproof_sketch::{
     Checked, Cutoff, Digest, Opening, Query, Rank, Sketch, Verdict, WaitedFor, Witness,
 };
 
-use super::{Receipts, low_ranks::LowRanks, receipts::Opened, summons::Summons, texts::Groups};
+use super::{Opened, Receipts, low_ranks::LowRanks, summons::Summons, texts::Groups};
 use crate::{
     Time,
     querier::{
         Topology,
+        blame::Shown,
         coverage::{Asked, Sampled},
         queue::{MAX_CALLERS, Request},
     },
@@ -173,6 +174,14 @@ impl OpenQuery {
         self.witnesses.extend(new.iter().map(|&agent| (agent, Slot::Requested(now))));
         self.has_shown_more |= !new.is_empty();
         new
+    }
+
+    /// For `EarlierMatches`, which must then be told.
+    pub fn show(&mut self) -> Shown<'_> {
+        self.has_shown_more = false;
+        let (matches, decoys) = (self.sketch.iter().collect(), self.complement.iter().collect());
+        let (prompt, index, matched) = (&self.request.prompt, self.index, self.matched);
+        Shown { prompt, index, matched, matches, decoys }
     }
 
     /// Expects a witness of a host that is in neither sample, or not yet.

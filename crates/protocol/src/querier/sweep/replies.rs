@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use tallyproof_registry::RelayId;
 
-use super::{Flow, OpenSweep, Presence, TICK, flow::Phase, opening::Arrival, receipts::Opened};
+use super::{Flow, OpenSweep, Opened, Presence, TICK, flow::Phase, opening::Arrival};
 use crate::{
     Time,
     querier::{Cores, fleet_state::FleetState},

@@ -75,7 +75,7 @@ pub struct Reports {
     /// By top relay and length, the routes of the rejected reports that have been examined.
     examined: BTreeMap<(RelayId, usize), BTreeSet<Route>>,
     /// By relay, whether it has brought a valid witness.
-    crossed: Vec<bool>,
+    pub(super) crossed: Vec<bool>,
 }
 
 impl Reports {
@@ -170,7 +170,7 @@ impl Reports {
         (!is_signed || is_stray).then(|| self.forgeries.push(route))
     }
 
-    pub fn has_crossed(&self, relay: RelayId) -> bool {
+    fn has_crossed(&self, relay: RelayId) -> bool {
         self.crossed.get(relay.index()) == Some(&true)
     }
 

@@ -4,10 +4,7 @@ use std::collections::BTreeMap;
 
 use tallyproof_sketch::QueryMask;
 
-use crate::{Time, timing::Retry, wire::Seats};
-
-/// So many hosts whose witnesses have come are asked again through the routes that brought none.
-pub const CHECKED_HOSTS: usize = 3;
+use crate::{Time, querier::blame::CHECKED_HOSTS, timing::Retry, wire::Seats};
 
 #[derive(Default)]
 pub struct Testimony {
