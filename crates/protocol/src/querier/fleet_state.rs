@@ -1,6 +1,7 @@
 //! What the querier has learned about the fleet from earlier sweeps. None of it can change a count,
 //! and after a restart it is learned again within a sweep or two.
 
+mod account;
 mod lately;
 mod lessons;
 
@@ -14,15 +15,18 @@ use tallyproof_registry::{AgentId, Registry, RelayId, StoreId};
 use tallyproof_sketch::Proof;
 
 use self::lately::Lately;
-pub use self::lessons::Lessons;
+pub use self::{
+    account::{Account, Ending},
+    lessons::Lessons,
+};
 use super::{
     Topology,
     blame::{ChangedPaths, CutOffStores, Droppers, Forgers},
     overload::Overload,
     pace::Limits,
     pings::Pings,
+    receipts::{Absences, Presence},
     runs::Runs,
-    sweep::{Absences, OpenSweep, Presence},
     trouble::Trouble,
 };
 use crate::{
@@ -289,28 +293,28 @@ impl FleetState {
     }
 
     /// Learns from a sweep that has stopped waiting for receipts.
-    pub fn account(&mut self, now: Time, sweep: &OpenSweep) {
-        let (receipts, topology) = (&sweep.receipts, &sweep.receipts.topology);
+    pub fn account(&mut self, now: Time, sweep: Account<'_>) {
+        let (receipts, topology) = (sweep.receipts, &sweep.receipts.topology);
         let sweeps = if self.is_out_of_touch(sweep.started_at) { 0 } else { self.sweeps };
         self.sweeps = sweeps.saturating_add(1);
         self.swept_at = self.swept_at.max(Some(sweep.started_at));
         self.unheard_stores = receipts.unheard_stores();
         self.unheard_hosts = receipts.counts().unheard;
-        self.was_dark = sweep.is_silent();
+        self.was_dark = sweep.is_silent;
         self.is_current = true;
         self.form = receipts.form().unwrap_or(self.form);
-        self.back_on = sweep.back_on();
-        if let Some(queue) = sweep.queue() {
-            self.limits.follow_queue(now, sweep.size(), queue);
+        self.back_on = sweep.back_on;
+        if let Some(queue) = sweep.queue {
+            self.limits.follow_queue(now, sweep.size, queue);
         }
-        for (part, relay) in sweep.better_primaries() {
+        for (part, relay) in sweep.better_primaries {
             self.parts.entry(part).or_default().primary = Some(relay);
         }
-        for part in sweep.lost_parts() {
+        for part in sweep.lost_parts {
             self.parts.entry(part).or_default().lossy_until = sweep.started_at + SLOW_FOR;
         }
         // A fleet that is stuck behind a queue must be waited for next time, or sweeps would come faster still.
-        if !sweep.is_crowded(self) || !sweep.lacks_most() {
+        if !sweep.is_stuck {
             self.miss(
                 topology,
                 (0..topology.parts.len()).map(|it| receipts.seats(it, Presence::Unheard)),
@@ -327,8 +331,8 @@ impl FleetState {
 
     /// Takes hosts and stores whose receipts came late off the silent lists, unless a later sweep has
     /// replaced those.
-    pub fn note_late_receipts(&mut self, sweep: &OpenSweep, bypassed: Vec<AgentId>) {
-        if sweep.had_many_slow_hosts() {
+    pub fn note_late_receipts(&mut self, sweep: Ending<'_>, bypassed: Vec<AgentId>) {
+        if sweep.had_many_slow_hosts {
             self.wary_until = sweep.started_at + SLOW_FOR;
         }
         let earlier = std::mem::take(&mut self.last_heard.bypassed);

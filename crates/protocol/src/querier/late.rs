@@ -9,10 +9,10 @@ use tallyproof_registry::{AgentId, Registry, RelayId, StoreId};
 use tallyproof_sketch::{QueryId, Verdict};
 
 use super::{
-    Event, Querier,
-    fleet_state::FleetState,
+    Querier,
+    pings::Pings,
+    receipts::{Presence, Receipts},
     scope::Scope,
-    sweep::{OpenQuery, OpenSweep, Presence, Receipts},
 };
 use crate::{
     Time,
@@ -82,12 +82,12 @@ pub struct Listener {
 impl Listener {
     /// In the parts that were `not_awaited`, an answer lists only the hosts in its scope.
     pub fn new(
-        query: &OpenQuery,
+        (answers, index): (Vec<QueryId>, usize),
+        scope: Arc<Scope>,
         receipts: &Receipts,
         not_awaited: &[usize],
         first_ping: u64,
     ) -> Self {
-        let scope = Arc::clone(&query.request.scope);
         let listed = |part: usize| {
             let unheard = receipts.seats(part, Presence::Unheard);
             let is_awaited = not_awaited.binary_search(&part).is_err();
@@ -95,11 +95,18 @@ impl Listener {
             (part, unheard | receipts.seats(part, Presence::Away))
         };
         let unheard = (0..scope.seats.len()).map(listed).filter(|it| !it.1.is_empty()).collect();
-        let answers = query.callers().map(|caller| query.query.answer_id(caller)).collect();
-        Self { answers, index: query.index, scope, unheard, first_ping, was_frozen: false }
+        Self { answers, index, scope, unheard, first_ping, was_frozen: false }
     }
 
-    fn has_heard_all(&self, receipts: &Receipts) -> bool {
+    /// A record for each of its answers.
+    pub fn close(self, receipts: &Receipts, was_awake: bool, pings: &Pings) -> Vec<Late> {
+        let is_complete = self.has_heard_all(receipts)
+            || (was_awake && !self.was_frozen && self.could_have_heard_all(receipts, pings));
+        let late = self.so_far(receipts);
+        self.answers.iter().map(|&answer| Late { answer, is_complete, ..late.clone() }).collect()
+    }
+
+    pub fn has_heard_all(&self, receipts: &Receipts) -> bool {
         let is_heard = |&(part, seats): &_| receipts.seats(part, Presence::Heard) & seats == seats;
         self.unheard.iter().all(is_heard)
     }
@@ -107,9 +114,9 @@ impl Listener {
     /// Whether each host that it still lacks has had a route to this querier all along, and was asked.
     /// Relays ask only a few hosts of a store that is far behind. So if a few of a part come late and
     /// most do not, the rest may never have had the question.
-    fn could_have_heard_all(&self, receipts: &Receipts, fleet: &FleetState) -> bool {
+    fn could_have_heard_all(&self, receipts: &Receipts, pings: &Pings) -> bool {
         let has_held =
-            |route: &Route| route.iter().all(|&it| fleet.pings.has_lasted(it, self.first_ping));
+            |route: &Route| route.iter().all(|&it| pings.has_lasted(it, self.first_ping));
         self.unheard.iter().all(|&(part, seats)| {
             let [heard, unheard] =
                 [Presence::Heard, Presence::Unheard].map(|it| receipts.seats(part, it));
@@ -166,40 +173,17 @@ impl Querier {
 
     /// What has come for an answer whose record is open, if that has more than `known` matches.
     pub fn late_so_far(&self, answer: QueryId, known: usize) -> Option<Late> {
-        self.sweeps.iter().chain(&self.closed).find_map(
-            |OpenSweep { listeners, receipts, .. }| {
-                let listener = listeners.iter().find(|it| it.answers.contains(&answer))?;
-                let matches = |&(part, seats): &(usize, Seats)| {
-                    (receipts.said(part, listener.index, Verdict::Match)
-                        & seats
-                        & listener.scope.could_match[part])
-                        .len()
-                };
-                let has_news = listener.unheard.iter().map(matches).sum::<usize>() > known;
-                has_news.then(|| Late { answer, ..listener.so_far(receipts) })
-            },
-        )
-    }
-}
-
-impl OpenSweep {
-    pub(super) fn listens_until(&self) -> Time {
-        self.started_at + TUNING.listen_for
-    }
-
-    /// Closes the late records that lack nobody, or all of them once the time is up.
-    pub(super) fn close_records(&mut self, now: Time, fleet: &FleetState) -> Vec<Event> {
-        let is_time = self.listens_until() <= now;
-        // A querier that wakes so late has been frozen, and its socket may have overflowed.
-        let was_awake = !self.is_cut_short && now - self.listens_until() < TUNING.long_patience;
-        let receipts = &*self.receipts;
-        let done = self.listeners.extract_if(.., |it| is_time || it.has_heard_all(receipts));
-        let close = |it: Listener| {
-            let is_complete = it.has_heard_all(receipts)
-                || (was_awake && !it.was_frozen && it.could_have_heard_all(receipts, fleet));
-            let late = it.so_far(receipts);
-            it.answers.into_iter().map(move |answer| Late { answer, is_complete, ..late.clone() })
-        };
-        done.flat_map(close).map(|it| Event::Late(Box::new(it))).collect()
+        self.sweeps.iter().chain(&self.closed).find_map(|sweep| {
+            let (listeners, receipts) = (&sweep.listeners, &sweep.receipts);
+            let listener = listeners.iter().find(|it| it.answers.contains(&answer))?;
+            let matches = |&(part, seats): &(usize, Seats)| {
+                (receipts.said(part, listener.index, Verdict::Match)
+                    & seats
+                    & listener.scope.could_match[part])
+                    .len()
+            };
+            let has_news = listener.unheard.iter().map(matches).sum::<usize>() > known;
+            has_news.then(|| Late { answer, ..listener.so_far(receipts) })
+        })
     }
 }

@@ -19,10 +19,11 @@ use tallyproof_sketch::{HostCounts, QueryMask, Serial, Tolerance, Witness};
 
 use super::{
     Collected, Event, Late, Querier, Scope, Ticket, Timeline,
-    blame::Accusations,
+    accusations::Accusations,
     paths::Paths,
     queue::Request,
-    sweep::{Absences, OpenQuery, OpenSweep, Opened, Presence, Receipts},
+    receipts::{Absences, Opened, Presence, Receipts},
+    sweep::{OpenQuery, OpenSweep},
     topology::Place,
 };
 use crate::{
@@ -221,7 +222,7 @@ impl Querier {
         (collected.proofs, collected.suspected_forgers, collected.suspected_relays) =
             Accusations::new(&topology, &self.fleet, &[]).for_evidence(&topology.registry);
         let (receipts, doubted) = (collected.receipts(), &self.fleet.runs.doubted);
-        self.earlier.remember_open(&mut query, Vec::new(), (receipts, request.unix_ms), doubted);
+        self.earlier.remember_open(query.show(), Vec::new(), (receipts, request.unix_ms), doubted);
 
         let late = Late::of_nobody(collected.answer_id(), Arc::clone(&topology.registry));
         self.lookups.doubled.extend(join_at.is_none().then_some((ticket, false)));

@@ -4,6 +4,7 @@
 //! `wake` is the main loop. `schedule` starts a sweep, `sweep` runs its flows, and `answer` emits
 //! each result as an [`Event::Collected`].
 
+mod accusations;
 mod blame;
 mod cores;
 mod coverage;
@@ -17,11 +18,13 @@ mod paths;
 mod pings;
 mod progress;
 mod queue;
+mod receipts;
 mod runs;
 mod schedule;
 mod scope;
 mod sweep;
 mod takeover;
+mod timeline;
 mod topology;
 mod trouble;
 mod window;
@@ -33,9 +36,8 @@ use tallyproof_registry::{AgentId, Bytes, QuerierId, Registry, RelayId};
 use tallyproof_sketch::{AskOptions, Obstacle, Proof, Serial, Statement, WaitedFor};
 
 use self::{
-    blame::Accusations,
+    accusations::Accusations,
     fleet_state::FleetState,
-    late::Listener,
     lookup::Lookups,
     paths::Paths,
     pings::Pings,
@@ -55,8 +57,8 @@ pub use self::{
     progress::Progress,
     queue::{Capacity, Ticket},
     scope::{Scope, Scoping, TooCostly},
-    sweep::Timeline,
     takeover::{Claim, Copies, Reach},
+    timeline::Timeline,
     topology::Topology,
 };
 use crate::{
@@ -111,6 +113,12 @@ pub enum Event {
     Proven(Proof),
     /// A sweep that began at this time heard these hosts, which had given notice of being off.
     BackOn(Time, Vec<AgentId>),
+}
+
+impl From<Late> for Event {
+    fn from(late: Late) -> Self {
+        Self::Late(Box::new(late))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -435,7 +443,7 @@ impl Querier {
             self.fleet.trouble.note(now);
         }
         if sweep.awaited().is_empty() && !std::mem::replace(&mut sweep.is_accounted, true) {
-            self.fleet.account(now, sweep);
+            self.fleet.account(now, sweep.account(&self.fleet));
         }
         self.vouch(now, sweep);
         let mut given = 0;
@@ -449,14 +457,20 @@ impl Querier {
             }
         }
         sweep.weigh_load(now, &mut self.fleet);
-        self.events.extend(sweep.close_records(now, &self.fleet));
+        self.events.extend(sweep.close_records(now, &self.fleet).into_iter().map(Event::from));
         if !sweep.is_over(now) {
             return true;
         }
         self.fleet.changed_paths.date(now);
         let FleetState { droppers, quarantined, changed_paths, pings, .. } = &mut self.fleet;
-        droppers.update(now, sweep, quarantined, changed_paths, pings);
-        self.fleet.note_late_receipts(sweep, sweep.end_direct(now, &mut self.paths));
+        droppers.update(
+            now,
+            (sweep.crossings(), sweep.witnessed()),
+            quarantined,
+            changed_paths,
+            pings,
+        );
+        self.fleet.note_late_receipts(sweep.ending(), sweep.end_direct(now, &mut self.paths));
         let back_on = sweep.back_on();
         self.events
             .extend((!back_on.is_empty()).then_some(Event::BackOn(sweep.started_at, back_on)));
@@ -476,7 +490,7 @@ impl Querier {
         for OpenSweep { queries, receipts, unix_ms, .. } in &mut self.sweeps {
             for open in queries.iter_mut().filter(|it| it.has_shown_more) {
                 self.earlier.remember_open(
-                    open,
+                    open.show(),
                     Vec::new(),
                     (receipts, *unix_ms),
                     &self.fleet.runs.doubted,
@@ -502,7 +516,7 @@ impl Querier {
         let slowest_store = sweep.slowest_store(query);
         collected.timeline = sweep.timeline(now, query, slowest_store);
         let is_spoiled = collected.is_spoiled(not_awaited);
-        collected.obstacle = blame::find_obstacle(sweep, &query.request.scope, &self.fleet);
+        collected.obstacle = sweep::find_obstacle(sweep, &query.request.scope, &self.fleet);
         let is_refused = sweep.judge(now, index, is_spoiled, &mut self.fleet)
             && !matches!(collected.obstacle, Some(Obstacle::TopRelaysDown | Obstacle::RelaysDown));
         let topology = &sweep.receipts.topology;
@@ -512,7 +526,7 @@ impl Querier {
         } else if !is_spoiled && not_awaited == 0 {
             self.count_sound_answer();
         }
-        self.fleet.droppers.clear(now, sweep, &self.fleet.pings);
+        self.fleet.droppers.clear(now, sweep.crossings(), &self.fleet.pings);
         (collected.proofs, collected.suspected_forgers, collected.suspected_relays) =
             Accusations::new(topology, &self.fleet, &sweep.reports.proofs)
                 .for_evidence(&topology.registry);
@@ -522,21 +536,20 @@ impl Querier {
         // No relay is then to blame for the witnesses that are missing.
         let withheld = if is_refused { Vec::new() } else { withheld };
         self.earlier.remember_open(
-            &mut sweep.queries[index],
+            sweep.queries[index].show(),
             withheld,
             (&sweep.receipts, sweep.unix_ms),
             &self.fleet.runs.doubted,
         );
         let query = &sweep.queries[index];
-        collected.complete &= !self.awaits_knocks(sweep, query);
+        collected.complete &= !self.awaits_knocks(
+            (&sweep.receipts, sweep.started_at),
+            (&query.request.scope, query.matched),
+        );
         if !is_refused && query.request.prompt.errand.is_none() {
-            sweep.listeners.push(Listener::new(
-                query,
-                &sweep.receipts,
-                &collected.parts_not_awaited,
-                self.fleet.pings.latest(),
-            ));
+            sweep.listen(index, &collected.parts_not_awaited, self.fleet.pings.latest());
         }
+        let query = &sweep.queries[index];
         for (caller, &(ticket, asked_ms)) in query.callers().zip(&query.request.callers) {
             self.events.push_back(match is_refused {
                 true => Event::Refused(ticket),
@@ -561,7 +574,7 @@ impl Querier {
         sweep.seen.insert((top, frame.mac));
         if is_closed {
             sweep.take_late(now, (top, replies.into_owned()), &mut self.fleet);
-            self.events.extend(sweep.close_records(now, &self.fleet));
+            self.events.extend(sweep.close_records(now, &self.fleet).into_iter().map(Event::from));
             return Some(());
         }
         sweep.take(now, top, replies.into_owned());
@@ -591,7 +604,7 @@ impl Querier {
         sweep.receipts.topology.direct_key(agent).filter(|it| it.verifies(frame))?;
         self.paths.take_reply(agent, from, &sweep.receipts.topology);
         sweep.take_direct(now, agent, &message, &mut self.paths, &mut self.fleet)?;
-        self.events.extend(sweep.close_records(now, &self.fleet));
+        self.events.extend(sweep.close_records(now, &self.fleet).into_iter().map(Event::from));
         Some(())
     }
 }
@@ -626,13 +639,14 @@ impl Node for Querier {
                 if sweep.wake_at() > now || self.advance(now, &mut sweep, out) {
                     self.sweeps.push(sweep);
                 } else {
-                    self.fleet.runs.note_strays(&mut sweep);
+                    sweep.note_strays(&mut self.fleet.runs);
                     self.closed.extend(sweep.close());
                 }
             }
             for mut over in self.closed.extract_if(.., |it| it.listens_until() <= now) {
-                self.fleet.runs.note_strays(&mut over);
-                self.events.extend(over.close_records(now, &self.fleet));
+                over.note_strays(&mut self.fleet.runs);
+                self.events
+                    .extend(over.close_records(now, &self.fleet).into_iter().map(Event::from));
             }
         }
     }

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use tallyproof_registry::{AgentId, StoreId};
 
 use super::{
-    Querier, Topology,
-    sweep::{OpenQuery, OpenSweep, Presence, Receipts},
+    Querier, Scope, Topology,
+    receipts::{Presence, Receipts},
 };
 use crate::{
     Outbox, Time,
@@ -353,19 +353,22 @@ impl Querier {
 
     /// Whether a query's count depends on unheard hosts that have not had the time to knock since their
     /// addresses were lost. Relays could be hiding any of them.
-    pub(super) fn awaits_knocks(&self, sweep: &OpenSweep, query: &OpenQuery) -> bool {
-        let topology = &sweep.receipts.topology;
+    pub(super) fn awaits_knocks(
+        &self,
+        (receipts, started_at): (&Receipts, Time),
+        (scope, matched): (&Scope, u32),
+    ) -> bool {
+        let topology = &receipts.topology;
         let unknown = |(part, &scope): (usize, &Seats)| {
             let seats = topology.registry.stores[topology.parts[part].id.store.index()].seats;
-            let is_early = sweep.started_at < self.paths.learned_at(seats);
-            let unheard =
-                topology.agents(part, sweep.receipts.seats(part, Presence::Unheard) & scope);
-            let is_new = |it: Path| it.knocked_at.is_some() && sweep.started_at < it.known_since;
+            let is_early = started_at < self.paths.learned_at(seats);
+            let unheard = topology.agents(part, receipts.seats(part, Presence::Unheard) & scope);
+            let is_new = |it: Path| it.knocked_at.is_some() && started_at < it.known_since;
             unheard.filter(|&it| is_early && self.paths.of(it).is_none_or(is_new)).count()
         };
         (self.paths.were_lost || self.fleet.runs.of_backup.is_some()) && {
-            let unknown: usize = query.request.scope.seats.iter().enumerate().map(unknown).sum();
-            unknown * 100 > (query.matched as usize + unknown) * ACCURACY_PERCENT
+            let unknown: usize = scope.seats.iter().enumerate().map(unknown).sum();
+            unknown * 100 > (matched as usize + unknown) * ACCURACY_PERCENT
         }
     }
 

@@ -10,7 +10,7 @@ use std::{
 
 use tallyproof_registry::{Bytes, Pulse, RelayId};
 
-use super::{Querier, Topology, sweep::Presence};
+use super::{Querier, Topology, receipts::Presence};
 use crate::{
     Outbox,
     wire::{Down, Frame, Kind, Pong},

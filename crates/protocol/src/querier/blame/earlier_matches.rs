@@ -22,8 +22,9 @@ use tallyproof_sketch::{
 use super::{Terms, older_matches::OlderMatches, presences::Presences};
 use crate::querier::{
     Topology,
-    sweep::{OpenQuery, Presence, Receipts},
+    receipts::{Presence, Receipts},
 };
+use crate::wire::Prompt;
 
 /// This many questions are remembered in full.
 const RECENT_QUESTIONS: usize = 1024;
@@ -168,18 +169,29 @@ pub struct Missing {
     pub hidden: Vec<AgentId>,
 }
 
+/// What the requests for an open query's witnesses may have shown to relays.
+pub struct Shown<'a> {
+    pub prompt: &'a Prompt,
+    /// The query's position in its sweep.
+    pub index: usize,
+    /// How many receipts say `match`.
+    pub matched: u32,
+    /// The hosts of its two samples.
+    pub matches: Vec<AgentId>,
+    pub decoys: Vec<AgentId>,
+}
+
 impl EarlierMatches {
     /// Adds what one of this querier's own queries has revealed so far. Its sweep began at `began_ms`.
     /// A no from a host that is `doubted` may be another machine's.
     pub fn remember_open(
         &mut self,
-        query: &mut OpenQuery,
+        query: Shown<'_>,
         withheld: Vec<AgentId>,
         (receipts, began_ms): (&Receipts, u64),
         doubted: &BTreeSet<AgentId>,
     ) {
-        query.has_shown_more = false;
-        let (matches, decoys) = (query.sketch.iter().collect(), query.complement.iter().collect());
+        let Shown { prompt, matches, decoys, .. } = query;
         let silence = usual_silence(receipts.counts(), receipts.topology.registry.settings.into());
         let exposure = Exposure { matches, withheld, decoys, matched: query.matched, silence };
         let finding = |agent| match receipts.verdict(agent, query.index) {
@@ -192,7 +204,6 @@ impl EarlierMatches {
         };
         let earliest = self.agreed_ms.unwrap_or(0).saturating_sub(CLOCK_SLACK_MS);
         let unix_ms = began_ms.max(earliest);
-        let prompt = &query.request.prompt;
         let question = (&*prompt.expression, Terms::from(&prompt.options));
         self.remember((question, unix_ms), exposure, &receipts.topology, finding);
     }

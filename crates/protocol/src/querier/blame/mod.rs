@@ -3,7 +3,6 @@
 mod changed_paths;
 mod cut_off_stores;
 mod earlier_matches;
-mod obstacle;
 mod older_matches;
 mod presences;
 mod relays;
@@ -12,7 +11,6 @@ mod terms;
 
 pub use changed_paths::{ChangedPaths, PathChanges};
 pub use cut_off_stores::CutOffStores;
-pub use earlier_matches::{Asked, EarlierMatches, Missing, Present};
-pub use obstacle::find_obstacle;
-pub use relays::{Accusations, Droppers, Forgers};
+pub use earlier_matches::{Asked, EarlierMatches, Missing, Present, Shown};
+pub use relays::{CHECKED_HOSTS, Crossings, Droppers, Forgers};
 pub use terms::Terms;

@@ -3,7 +3,7 @@
 use tallyproof_registry::AgentId;
 use tallyproof_sketch::HostCounts;
 
-use crate::querier::sweep::{Presence, Receipts};
+use crate::querier::receipts::{Presence, Receipts};
 
 /// Four counters of this many bits share a word, so that counting a host takes no branch.
 const BITS: u8 = 15;

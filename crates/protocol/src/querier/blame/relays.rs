@@ -17,12 +17,13 @@ use crate::{
     Time,
     querier::{
         Topology,
-        fleet_state::FleetState,
         pings::{Attendance, Pings},
-        sweep::{CHECKED_HOSTS, OpenSweep},
     },
     wire::Route,
 };
+
+/// So many hosts whose witnesses have come are asked again through the routes that brought none.
+pub const CHECKED_HOSTS: usize = 3;
 
 /// A relay is named only after it has failed in this many sweeps, and for as many hosts. One or two
 /// hosts may have gone down, be compromised, or have no link to the relay.
@@ -33,9 +34,22 @@ const EXCUSES: u8 = 3;
 
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(120);
 
-/// The most proofs in one answer's evidence, at up to 3 KB each. That covers a sixth of Larkspur's
-/// relays. Without a limit, forgers would decide how long an answer takes to sign and to save.
-const MAX_PROOFS: usize = 512;
+/// Which relays have brought a valid witness in one sweep.
+#[derive(Clone, Copy)]
+pub struct Crossings<'a> {
+    pub topology: &'a Topology,
+    pub started_at: Time,
+    /// The number of the latest ping at that time.
+    pub first_ping: u64,
+    /// By relay.
+    pub crossed: &'a [bool],
+}
+
+impl Crossings<'_> {
+    fn has_crossed(&self, relay: RelayId) -> bool {
+        self.crossed.get(relay.index()) == Some(&true)
+    }
+}
 
 #[derive(Default)]
 pub struct Droppers {
@@ -55,7 +69,7 @@ impl Forgers {
         self.0.retain(|_, at| now - *at < FORGOTTEN_AFTER);
     }
 
-    fn named(&self) -> impl Iterator<Item = RelayId> {
+    pub fn named(&self) -> impl Iterator<Item = RelayId> {
         let mut always_above = BTreeMap::<_, Vec<_>>::new();
         for (&relay, above) in self.0.keys().filter_map(|route| route.split_last()) {
             always_above.entry(relay).or_insert(above.to_vec()).retain(|it| above.contains(it));
@@ -109,8 +123,8 @@ impl Droppers {
 
     /// Drops the suspicions that are old, or that witnesses in this sweep have disproved, or
     /// that a late pong explains.
-    pub fn clear(&mut self, now: Time, sweep: &OpenSweep, pings: &Pings) {
-        let works = |it| sweep.reports.has_crossed(it) || pings.has_lagged(it, sweep.first_ping);
+    pub fn clear(&mut self, now: Time, sweep: Crossings<'_>, pings: &Pings) {
+        let works = |it| sweep.has_crossed(it) || pings.has_lagged(it, sweep.first_ping);
         self.suspicions.retain(|&relay, it| !works(relay) && now - it.updated_at < FORGOTTEN_AFTER);
     }
 
@@ -120,16 +134,16 @@ impl Droppers {
     pub fn update(
         &mut self,
         now: Time,
-        sweep: &OpenSweep,
+        (sweep, witnessed): (Crossings<'_>, impl Iterator<Item = (usize, Vec<AgentId>)>),
         quarantined: &BTreeMap<RelayId, Proof>,
         changed: &ChangedPaths,
         pings: &Pings,
     ) {
-        let topology = &sweep.receipts.topology;
-        let works = |relay: RelayId| sweep.reports.has_crossed(relay);
+        let topology = sweep.topology;
+        let works = |relay: RelayId| sweep.has_crossed(relay);
         self.clear(now, sweep, pings);
         let mut failed = BTreeMap::<_, Vec<_>>::new();
-        for (part, hosts) in sweep.witnessed() {
+        for (part, hosts) in witnessed {
             let is_open = |route: &&Route| !route.iter().any(|it| quarantined.contains_key(it));
             let store = topology.parts[part].id.store;
             let is_settled = |route: &&Route| {
@@ -163,7 +177,7 @@ impl Droppers {
         }
     }
 
-    fn named(&self, registry: &Registry) -> impl Iterator<Item = RelayId> {
+    pub fn named(&self, registry: &Registry) -> impl Iterator<Item = RelayId> {
         self.suspicions.keys().copied().filter(|&relay| self.is_named(relay, registry))
     }
 
@@ -181,47 +195,5 @@ impl Droppers {
 
     pub fn forget(&mut self, relay: RelayId) {
         self.suspicions.remove(&relay);
-    }
-}
-
-/// The relays to name, with proof and without.
-pub struct Accusations<'a> {
-    /// One for each relay. Those of the latest sweep come first.
-    pub proofs: Vec<&'a Proof>,
-    pub forgers: Vec<String>,
-    pub suspected: Vec<String>,
-}
-
-impl<'a> Accusations<'a> {
-    /// Has a proof for each relay that is quarantined or convicted in `fresh`. Droppers are only
-    /// suspected.
-    pub fn new(topology: &Topology, fleet: &'a FleetState, fresh: &'a [Proof]) -> Self {
-        let registry = &topology.registry;
-        let serving = |relay: RelayId| registry.relays.get(relay.index()).filter(|it| !it.removed);
-        let mut proven = BTreeSet::new();
-        let holds = |id| fleet.proven_since.get(id).is_some_and(|&it| it <= registry.version);
-        let standing = fleet.quarantined.iter().filter(|it| holds(it.0));
-        let proofs = (fresh.iter().chain(standing.map(|it| it.1)))
-            .filter(|proof| serving(proof.relay()).is_some() && proven.insert(proof.relay()))
-            .collect();
-
-        let cutting_off = fleet.cut_off_stores.named(&fleet.unheard_stores);
-        let cutting_off = cutting_off.filter(|&relay| !fleet.pings.is_silent(relay));
-        let suspected: BTreeSet<_> = fleet.droppers.named(registry).chain(cutting_off).collect();
-        let mut named = proven;
-        let mut name =
-            |relay| serving(relay).filter(|_| named.insert(relay)).map(|it| it.name.clone());
-        let forgers = fleet.forgers.named().chain(fleet.quarantined.keys().copied());
-        let forgers = forgers.filter_map(&mut name).collect();
-        Self { proofs, forgers, suspected: suspected.into_iter().filter_map(name).collect() }
-    }
-
-    /// The proofs that fit into evidence, in order of relay, and the names of the other forgers
-    /// and of the droppers.
-    pub fn for_evidence(mut self, registry: &Registry) -> (Vec<Proof>, Vec<String>, Vec<String>) {
-        let left_out = self.proofs.drain(self.proofs.len().min(MAX_PROOFS)..);
-        self.forgers.extend(left_out.map(|it| registry.relays[it.relay().index()].name.clone()));
-        self.proofs.sort_unstable_by_key(|proof| proof.relay());
-        (self.proofs.into_iter().cloned().collect(), self.forgers, self.suspected)
     }
 }

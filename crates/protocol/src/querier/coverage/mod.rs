@@ -16,14 +16,16 @@ use tallyproof_question::Question;
 use tallyproof_registry::{AgentId, StoreId};
 use tallyproof_sketch::{
     AgentSet, Answer, AskOptions, Checked, Coverage, Cutoff, DirectPath, Evidence, Extensions,
-    Grouping, HostCounts, HostSets, MAX_LISTED_HOSTS, Members, Missed, Obstacle, OpenedWitness,
-    Opening, Proof, Query, Rank, Sketch, Statement, StoreMatches, Verdict, WaitedFor,
+    Fingerprint, Grouping, HostCounts, HostSets, MAX_LISTED_HOSTS, Members, Missed, Obstacle,
+    OpenedWitness, Opening, Proof, Query, Rank, Sketch, Statement, StoreMatches, Verdict,
+    WaitedFor, values::HostValue,
 };
 
 use super::{
     blame::{EarlierMatches, Missing, Present},
+    receipts::{Presence, Receipts},
     scope::Scope,
-    sweep::{Named, Presence, Receipts, Timeline},
+    timeline::Timeline,
 };
 use crate::wire::Seats;
 
@@ -75,6 +77,14 @@ pub struct Asked {
     /// The hosts that claimed a match which their labels rule out. They count as failed.
     pub impostors: Vec<AgentId>,
     pub named: Option<Named>,
+}
+
+/// What an answer needs, besides the receipts, to put each match into its group.
+#[derive(Clone)]
+pub struct Named {
+    /// Which of a receipt's fingerprints is this query's.
+    pub slot: usize,
+    pub texts: Arc<HashMap<Fingerprint, HostValue>>,
 }
 
 /// A query's two sketches, which share one rank key, and the witnesses that came for them.

@@ -2,7 +2,7 @@ use tallyproof_registry::{Bytes, QuerierId, Registry, SecretKey, Settings};
 use tallyproof_sketch::{Group, Serial, Status, Witness};
 
 use super::*;
-use crate::querier::{Topology, sweep::Absences};
+use crate::querier::{Topology, receipts::Absences};
 
 /// Four stores of 100 hosts, and so four parts. Only the first is heard. Ten of its hosts match,
 /// and only they have testified.

@@ -15,7 +15,7 @@ use tallyproof_registry::AgentId;
 use tallyproof_sketch::{DirectPath, Sketch, Witness};
 
 use super::{
-    Flow, OpenQuery, OpenSweep, Presence, Receipts, canaries::Canaries, receipts::Opened,
+    Flow, OpenQuery, OpenSweep, Opened, Presence, Receipts, canaries::Canaries,
     replies::TEACHES_FOR,
 };
 use crate::{

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tallyproof_registry::QuerierId;
+use tallyproof_sketch::RankKey;
 
 use super::{
     OpenSweep,
@@ -11,7 +12,7 @@ use super::{
 };
 use crate::{
     Time,
-    querier::{Cores, fleet_state::FleetState, takeover::Opening},
+    querier::{Cores, fleet_state::FleetState},
     succession::TAKEN_OVER_AFTER,
     tuning::TUNING,
 };
@@ -45,15 +46,22 @@ impl OpenSweep {
     }
 
     /// Readies a new sweep for the replies that its last sweeper had, as if all had happened `gap` later.
-    pub fn rewind(&mut self, now: Time, own: QuerierId, opening: &Opening, gap: Duration) {
-        (self.orders.takeovers, self.tick_at) = (opening.takeovers + 1, now);
+    pub fn rewind(
+        &mut self,
+        now: Time,
+        (own, takeovers): (QuerierId, u8),
+        rank_keys: impl Iterator<Item = RankKey>,
+        starts_ms: &[u16],
+        gap: Duration,
+    ) {
+        (self.orders.takeovers, self.tick_at) = (takeovers + 1, now);
         (self.orders.successor, self.company) = (Some(own), self.queries.len());
         self.direct.skip(gap);
-        for (query, opened) in self.queries.iter_mut().zip(&opening.queries) {
-            (query.sketch.key, query.complement.key) = (opened.rank_key, opened.rank_key);
+        for (query, key) in self.queries.iter_mut().zip(rank_keys) {
+            (query.sketch.key, query.complement.key) = (key, key);
             query.takeovers = self.orders.takeovers;
         }
-        for (flow, &ms) in self.flows.iter_mut().zip(&opening.starts_ms) {
+        for (flow, &ms) in self.flows.iter_mut().zip(starts_ms) {
             let asked_at = self.started_at + gap + Duration::from_millis(ms.into());
             flow.start_at(asked_at);
             if asked_at <= now {

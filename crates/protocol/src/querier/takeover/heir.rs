@@ -126,7 +126,11 @@ impl Querier {
         let mut sweep = OpenSweep::of(started_at, plan, topology, &self.fleet, &mut self.rng);
         // Nobody was listening meanwhile, so that time counts as no host's silence.
         let gap = now - (started_at + age);
-        sweep.rewind(now, self.next_serial.querier, &opening, gap);
+        let (resumer, keys) = (
+            (self.next_serial.querier, opening.takeovers),
+            opening.queries.iter().map(|it| it.rank_key),
+        );
+        sweep.rewind(now, resumer, keys, &opening.starts_ms, gap);
         Arc::make_mut(&mut sweep.receipts).runs_of_backup = self.fleet.runs.of_backup.clone();
         let at = self.sweeps.partition_point(|it| it.started_at <= started_at);
         self.sweeps.insert(at, sweep);

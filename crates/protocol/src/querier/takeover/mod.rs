@@ -12,10 +12,7 @@ mod testator;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::{
-    copies::{Copies, Opening},
-    reach::Reach,
-};
+pub use self::{copies::Copies, reach::Reach};
 use self::{
     heir::Heir,
     reach::{Hearing, Pongs, PoorAnswers},
@@ -68,14 +65,14 @@ impl Querier {
             sweep.is_cut_short |= !sweep.is_answered();
             for query in sweep.queries.iter_mut().filter(|it| !it.is_answered) {
                 self.earlier.remember_open(
-                    query,
+                    query.show(),
                     Vec::new(),
                     (&sweep.receipts, sweep.unix_ms),
                     &self.fleet.runs.doubted,
                 );
                 self.events.extend(query.request.callers.iter().map(|it| Event::Refused(it.0)));
             }
-            self.fleet.runs.note_strays(&mut sweep);
+            sweep.note_strays(&mut self.fleet.runs);
             self.closed.extend(sweep.close());
         }
     }

@@ -6,6 +6,7 @@ use rand::{Rng, RngExt};
 use smallvec::SmallVec;
 use tallyproof_sketch::{Digest, Fingerprint, MAX_GROUPS, values::HostValue};
 
+use crate::querier::coverage::Named;
 use crate::{Time, querier::topology::Place, wire::Seats};
 
 /// Texts are sought in the order that their fingerprints come, until there are this many or they take
@@ -15,14 +16,6 @@ const MAX_BYTES: usize = 4 << 20;
 
 /// Beyond those limits, the groups that an answer lists are still sought, and so many of the rarest.
 const RAREST: usize = 1000;
-
-/// What an answer needs, besides the receipts, to put each match into its group.
-#[derive(Clone)]
-pub struct Named {
-    /// Which of a receipt's fingerprints is this query's.
-    pub slot: usize,
-    pub texts: Arc<HashMap<Fingerprint, HostValue>>,
-}
 
 pub struct Groups {
     pub named: Named,

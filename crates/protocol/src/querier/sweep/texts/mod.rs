@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use rand::Rng;
 use tallyproof_sketch::{Sketch, values::HostValue};
 
-pub use self::groups::{Groups, Named};
+pub use self::groups::Groups;
 use self::orders::{Need, Owed, Start};
 use super::OpenSweep;
 use crate::{
