@@ -16,14 +16,16 @@ use tallyproof_question::Question;
 use tallyproof_registry::{AgentId, StoreId};
 use tallyproof_sketch::{
     AgentSet, Answer, AskOptions, Checked, Coverage, Cutoff, DirectPath, Evidence, Extensions,
-    Grouping, HostCounts, HostSets, MAX_LISTED_HOSTS, Members, Missed, Obstacle, OpenedWitness,
-    Opening, Proof, Query, Rank, Sketch, Statement, StoreMatches, Verdict, WaitedFor,
+    Fingerprint, Grouping, HostCounts, HostSets, MAX_LISTED_HOSTS, Members, Missed, Obstacle,
+    OpenedWitness, Opening, Proof, Query, Rank, Sketch, Statement, StoreMatches, Verdict,
+    WaitedFor, values::HostValue,
 };
 
 use super::{
     blame::{EarlierMatches, Missing, Present},
+    receipts::{Presence, Receipts},
     scope::Scope,
-    sweep::{Named, Presence, Receipts, Timeline},
+    timeline::Timeline,
 };
 use crate::wire::Seats;
 
@@ -54,6 +56,8 @@ pub struct Collected {
     pub timeline: Timeline,
     /// Whether the querier was frozen in the sweep, or ended it early.
     pub was_interrupted: bool,
+    /// Whether just the hosts in its scope were asked, with no relay.
+    pub was_looked_up: bool,
     pub(super) proofs: Vec<Proof>,
     pub(super) suspected_relays: Vec<String>,
     pub(super) suspected_forgers: Vec<String>,
@@ -73,6 +77,14 @@ pub struct Asked {
     /// The hosts that claimed a match which their labels rule out. They count as failed.
     pub impostors: Vec<AgentId>,
     pub named: Option<Named>,
+}
+
+/// What an answer needs, besides the receipts, to put each match into its group.
+#[derive(Clone)]
+pub struct Named {
+    /// Which of a receipt's fingerprints is this query's.
+    pub slot: usize,
+    pub texts: Arc<HashMap<Fingerprint, HostValue>>,
 }
 
 /// A query's two sketches, which share one rank key, and the witnesses that came for them.
@@ -128,6 +140,7 @@ impl Collected {
             waited_for: WaitedFor::default(),
             timeline: Timeline::default(),
             was_interrupted: false,
+            was_looked_up: false,
             proofs: Vec::new(),
             suspected_relays: Vec::new(),
             suspected_forgers: Vec::new(),
