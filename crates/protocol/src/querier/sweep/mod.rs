@@ -78,7 +78,7 @@ use crate::{
 /// Orders that fall due within this time leave together, and share datagrams.
 const TICK: Duration = Duration::from_millis(8);
 
-/// Each tick goes through every flow and query. So a sweep's are longer by one [`TICK`] for every so many
+/// A tick does more with more flows and queries. So a sweep's are longer by one [`TICK`] for every so many
 /// parts, and by up to two more with many queries.
 const PARTS_PER_TICK: usize = 5000;
 
