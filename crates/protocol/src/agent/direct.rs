@@ -28,6 +28,9 @@ const KNOCKS_PER_REPLY: u8 = 8;
 const FIRST_RETRY: Duration = Duration::from_millis(300);
 const RETRIES: u8 = 5;
 
+/// No link is this long, so a reply to an older try is a recording.
+const LONGEST_SPAN_MS: u32 = 3000;
+
 /// Covers the time that a querier gives hosts to knock, once it has lost their addresses.
 const UNSETTLED_REFRESHES: u8 = 4;
 
@@ -53,7 +56,8 @@ pub struct DirectPaths {
 
 struct Path {
     address: SocketAddr,
-    /// It changes with each reply, so that a recorded one does nothing.
+    /// It changes with each reply, so that a recorded one does nothing. It also grows by the milliseconds
+    /// between tries, so that a reply shows which of them it answers.
     nonce: u32,
     cookie: Option<Mac>,
     /// `None` until the querier has replied, and once it has stopped.
@@ -65,13 +69,15 @@ struct Path {
 #[derive(Clone, Copy)]
 struct Opening {
     tries: u8,
+    /// By how much the nonce has grown, as far as replies to the earlier tries still count.
+    span_ms: u16,
     sent_at: Time,
     retry_at: Time,
 }
 
 impl Opening {
     fn at(time: Time) -> Option<Self> {
-        Some(Self { tries: 0, sent_at: time, retry_at: time })
+        Some(Self { tries: 0, span_ms: 0, sent_at: time, retry_at: time })
     }
 }
 
@@ -175,12 +181,21 @@ impl DirectPaths {
                 is_refresh && (path.opening.is_some() || only.is_none_or(|it| it == querier));
             path.opening = path.opening.or(Opening::at(now).filter(|_| is_check));
             (is_refresh || path.opening?.retry_at <= now).then_some(())?;
-            if let Some(Opening { tries, .. }) = path.opening {
+            if let Some(Opening { tries, span_ms, sent_at, .. }) = path.opening {
+                // A cookie is good for only the nonce that it came with.
+                let grows = tries > 0 && path.cookie.is_none();
+                let step = if grows { (now - sent_at).as_millis() as u32 } else { 0 };
+                path.nonce = path.nonce.wrapping_add(step);
+                let span_ms = step.saturating_add(span_ms.into()).min(LONGEST_SPAN_MS) as u16;
                 let has_retry = tries < RETRIES;
                 let retry_at =
                     if has_retry { now + FIRST_RETRY * (1 << tries) } else { Time::NEVER };
-                path.opening =
-                    Some(Opening { tries: tries.saturating_add(1), sent_at: now, retry_at });
+                path.opening = Some(Opening {
+                    tries: tries.saturating_add(1),
+                    span_ms,
+                    sent_at: now,
+                    retry_at,
+                });
                 path.round_trip_ms = path.round_trip_ms.filter(|_| has_retry);
             }
             let Path { address, nonce, cookie, round_trip_ms, opening } = *path;
@@ -194,15 +209,20 @@ impl DirectPaths {
     /// Takes a querier's reply. One with a cookie says that it has another address for this agent, and
     /// wants the knock again.
     pub fn take_reply(&mut self, now: Time, from: SocketAddr, nonce: u32, cookie: Option<Mac>) {
-        let is_for = |it: &&mut Path| is_same(it.address, from) && it.nonce == nonce;
-        let Some(path) = self.paths.iter_mut().find(is_for) else { return };
+        let Some(path) = self.paths.iter_mut().find(|it| is_same(it.address, from)) else { return };
+        let earlier_ms = path.nonce.wrapping_sub(nonce);
+        if earlier_ms > path.opening.map_or(0, |it| it.span_ms.into()) {
+            return;
+        }
         match (cookie, path.opening) {
             (Some(_), _) if cookie == path.cookie => {}
-            (Some(_), _) => (path.cookie, path.opening) = (cookie, Opening::at(now)),
+            (Some(_), _) => {
+                (path.nonce, path.cookie, path.opening) = (nonce, cookie, Opening::at(now))
+            }
             (None, Some(Opening { sent_at, .. })) => {
-                path.round_trip_ms =
-                    Some((now - sent_at).as_millis().try_into().unwrap_or(u16::MAX));
-                (path.nonce, path.cookie, path.opening) = (nonce.wrapping_add(1), None, None);
+                let trip_ms = (now - sent_at).as_millis() + u128::from(earlier_ms);
+                path.round_trip_ms = Some(trip_ms.try_into().unwrap_or(u16::MAX));
+                (path.nonce, path.cookie, path.opening) = (path.nonce.wrapping_add(1), None, None);
             }
             (None, None) => {}
         }
@@ -318,6 +338,22 @@ mod tests {
             assert_eq!(longest_silences_s(&mut paths, 75, Some((querier, boot))), [25; 5]);
             let later = longest_silences_s(&mut paths, 500, Some((querier, boot)));
             assert_eq!(later, [0, 1, 2, 3, 4].map(|it| if it == querier { 25 } else { 50 }));
+        }
+    }
+
+    #[test]
+    fn a_round_trip_counts_from_the_try_that_is_answered() {
+        for answered in 0..2 {
+            let (mut paths, querier) = (DirectPaths::new(1), SocketAddr::from(([127, 0, 0, 1], 1)));
+            paths.follow(Time::default(), 1, &[querier]);
+            paths.refresh_at = Time::NEVER;
+            let tries = [(); 2].map(|()| {
+                let now = paths.wake_at().unwrap();
+                (now, paths.knock(now, None, None).next().unwrap().1.nonce)
+            });
+            let (sent_at, nonce) = tries[answered];
+            paths.take_reply(sent_at + Duration::from_millis(700), querier, nonce, None);
+            assert_eq!(paths.paths[0].round_trip_ms, Some(700));
         }
     }
 
