@@ -7,11 +7,19 @@ use tallyproof_protocol::{Node, Outbox, Time};
 
 use crate::Link;
 
+/// A relay holds most replies for longer than this anyway.
+const REST: Duration = Duration::from_millis(20);
+
+/// Linux's smallest usual buffer holds about twice as many datagrams.
+const HEAVY_READ: usize = 256;
+const ALERT_AFTER_HEAVY_READ: Duration = Duration::from_secs(5);
+
 /// Connects a node to a link and a clock.
 pub struct Driver<L> {
     link: L,
     clock: Clock,
     outbox: Outbox,
+    may_rest_at: Time,
 }
 
 /// Converts between the machine's monotonic clock and the protocol's.
@@ -22,7 +30,12 @@ pub struct Clock {
 
 impl<L: Link> Driver<L> {
     pub fn new(link: L) -> Self {
-        Self { link, clock: Clock::start(), outbox: Outbox::default() }
+        Self {
+            link,
+            clock: Clock::start(),
+            outbox: Outbox::default(),
+            may_rest_at: Time::default(),
+        }
     }
 
     pub fn now(&self) -> Time {
@@ -45,11 +58,16 @@ impl<L: Link> Driver<L> {
         node: &mut impl Node,
         until: Option<Instant>,
     ) -> io::Result<()> {
-        let Self { link, clock, outbox } = self;
+        let Self { link, clock, outbox, may_rest_at } = self;
+        let mut read = 0;
         let timer = node.wake_at().map(|time| clock.instant(time));
         link.receive(until.into_iter().chain(timer).min(), &mut |from, datagram| {
             node.receive(clock.now(), from, datagram, outbox);
+            read += 1;
         })?;
+        if read >= HEAVY_READ {
+            *may_rest_at = clock.now() + ALERT_AFTER_HEAVY_READ;
+        }
         self.act(|now, outbox| {
             if node.wake_at().is_some_and(|time| time <= now) {
                 node.wake(now, outbox);
@@ -58,10 +76,14 @@ impl<L: Link> Driver<L> {
         Ok(())
     }
 
-    /// Lets datagrams gather unread until then, or until the node's timer. No [`Waker`](crate::Waker) ends
-    /// that, so keep it short.
-    pub fn rest(&self, node: &impl Node, until: Time) {
-        thread::sleep(node.wake_at().map_or(until, |timer| timer.min(until)) - self.now());
+    /// Lets datagrams gather for a moment, so that one wake-up serves many. It does not while so many
+    /// come that the socket's buffer might overflow. Returns whether it did.
+    pub fn rest(&self) -> bool {
+        let is_calm = self.may_rest_at <= self.now();
+        if is_calm {
+            thread::sleep(REST);
+        }
+        is_calm
     }
 
     /// Runs `action`, such as asking a question, and sends what it put in the outbox.

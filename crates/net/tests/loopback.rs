@@ -126,26 +126,29 @@ fn a_timer_fires_no_sooner_than_asked_and_its_datagrams_are_sent() {
 }
 
 #[test]
-fn a_rest_lasts_until_its_end_or_the_nodes_timer_whatever_arrives() {
-    struct Timer(Option<Time>);
-    impl Node for Timer {
-        fn receive(&mut self, _: Time, _: SocketAddr, _: &[u8], _: &mut Outbox) {}
+fn a_driver_rests_among_a_few_datagrams_and_not_under_a_flood() {
+    struct Counter(usize);
+    impl Node for Counter {
+        fn receive(&mut self, _: Time, _: SocketAddr, _: &[u8], _: &mut Outbox) {
+            self.0 += 1;
+        }
         fn wake(&mut self, _: Time, _: &mut Outbox) {}
         fn wake_at(&self) -> Option<Time> {
-            self.0
+            None
         }
     }
 
     let (link, own) = bind();
     let mut driver = Driver::new(link);
-    driver.act(|_, out| out.push(own, b"waiting", 1));
-    let end = driver.now() + Duration::from_millis(20);
-    driver.rest(&Timer(None), end);
-    assert!(driver.now() >= end);
-    let far_off = end + Duration::from_secs(60);
-    driver.rest(&Timer(Some(end)), far_off);
-    assert!(driver.now() < far_off);
-    assert_eq!(collect(driver.link(), 1), [(own, b"waiting".to_vec())]);
+    for (datagrams, rests) in [(1, true), (20, false)] {
+        let mut counter = Counter(0);
+        driver.act(|_, out| (0..datagrams).for_each(|_| out.push(own, b"reply", 32)));
+        assert!(driver.rest());
+        while counter.0 < datagrams * 32 {
+            driver.run_once(&mut counter).unwrap();
+        }
+        assert_eq!(driver.rest(), rests);
+    }
 }
 
 #[test]

@@ -80,8 +80,8 @@ pub fn run<L: Link, N: RelayNode>(
     let mut save_at = Instant::now() + pause;
     while !stop.requested() {
         let until = updater.due().map_or(save_at, |due| due.min(save_at));
-        if let Some(rested_at) = node.relay().rests_until() {
-            driver.rest(&node, rested_at);
+        if node.relay().may_rest() {
+            driver.rest();
         }
         driver.run_once_until(&mut node, Some(until)).context("the relay's socket failed")?;
         updater.update(node.relay());

@@ -32,6 +32,8 @@ pub struct Job {
     pub part: PartId,
     /// Whether its sweep may be a recording. It then asks only as repeats do, until a host replies.
     pub is_doubted: bool,
+    /// How many hosts it is asking.
+    pub awaited: usize,
     /// Whether it was not in the first round.
     is_helping: bool,
     goods: Goods,
@@ -61,8 +63,6 @@ pub struct Job {
     returned: Seats,
     ask_returned_at: Option<Time>,
     report_at: Option<Time>,
-    /// Whether more than a few replies were still to come after the latest news.
-    awaits_many: bool,
 }
 
 enum Goods {
@@ -101,6 +101,7 @@ impl Job {
         Self {
             part,
             is_doubted: false,
+            awaited: 0,
             is_helping: round > 0,
             goods,
             paging: Paging::default(),
@@ -121,7 +122,6 @@ impl Job {
             returned: Seats::default(),
             ask_returned_at: None,
             report_at: None,
-            awaits_many: false,
         }
     }
 
@@ -225,7 +225,6 @@ impl Job {
             self.heard_at = cx.now;
             // The last collector's aggregate is most of what there is to report.
             let wanted = self.set_timer(cx);
-            self.awaits_many = (wanted.collectors | wanted.in_turn).len() > TUNING.few_hosts;
             let is_last = wanted.collectors.is_empty()
                 && (wanted.in_turn.is_empty() || matches!(reply, FromAgent::Collected { .. }));
             let due = if is_last { cx.now } else { cx.now + TUNING.shortest_pause };
@@ -260,11 +259,6 @@ impl Job {
     pub fn stop_asking(&mut self) -> bool {
         (self.expires_at, self.ask_at) = (Time::default(), None);
         matches!(&self.goods, Goods::Receipts(it) if !it.missing().is_empty())
-    }
-
-    /// When its next report goes, if many more replies may yet join that.
-    pub fn gathers_until(&self) -> Option<Time> {
-        self.report_at.filter(|_| self.awaits_many)
     }
 
     pub fn wake_at(&self) -> Option<Time> {
@@ -345,7 +339,7 @@ impl Job {
     fn set_timer(&mut self, cx: &Context<'_>) -> Wanted {
         let Wanted { collectors, in_turn } = self.wanted(cx);
         let wanted = collectors | in_turn;
-        self.queue = self.queue & wanted;
+        (self.queue, self.awaited) = (self.queue & wanted, wanted.len());
         let is_in_pass = !self.queue.is_empty() || self.passes.tries == 0;
         let due_at = if is_in_pass { cx.now } else { self.next_pass_at(in_turn.len(), cx) };
         self.ask_at =

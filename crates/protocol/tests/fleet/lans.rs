@@ -16,7 +16,7 @@ use tallyproof_protocol::{
 
 use crate::{
     interception::{matching_receipt, with_ciphertexts},
-    world::{BROADCAST, STORES, World, address, assert_exactly, ms},
+    world::{BROADCAST, STORES, World, address, assert_exactly},
 };
 
 const AGENTS: usize = 600;
@@ -53,17 +53,15 @@ fn collectors_spare_the_uplinks_nearly_every_receipt_and_are_drawn_afresh() {
 }
 
 #[test]
-fn a_relay_rests_only_among_many_replies_and_no_longer_than_it_would_hold_them() {
-    for (hosts_per_store, does_rest) in [(4, false), (50, true)] {
-        let mut world = World::new(hosts_per_store * STORES, 12, 3, 1);
+fn a_relay_rests_only_while_it_awaits_many_replies_from_hosts() {
+    for (hosts, does_rest) in [(2, false), (AGENTS, true)] {
+        let mut world = World::new(hosts, 12, 3, 1);
         world.wait(3);
-        let mut rests = Vec::new();
-        world.ask_while("n < 1", |world| {
-            let ends = world.relays.iter().filter_map(Relay::rests_until);
-            rests.extend(ends.map(|end| end - world.now));
-        });
-        assert_eq!(!rests.is_empty(), does_rest);
-        assert!(rests.iter().all(|&it| it <= ms(40)));
+        let mut has_rested = false;
+        world.ask_while("n < 1", |world| has_rested |= world.relays.iter().any(Relay::may_rest));
+        assert_eq!(has_rested, does_rest);
+        world.wait(3);
+        assert!(!world.relays.iter().any(Relay::may_rest));
     }
 }
 
