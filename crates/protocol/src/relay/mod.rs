@@ -139,12 +139,12 @@ impl Relay {
         self.is_removed = is_removed;
     }
 
-    /// Until when its socket may be left unread, so that it wakes once for a burst of replies that would
-    /// only wait for a report. A relay with children has theirs to pass on.
-    pub fn rests_until(&self) -> Option<Time> {
-        self.neighbours.children().is_empty().then_some(())?;
-        let busy = self.sweeps.iter().filter(|it| it.jobs_at.is_some());
-        busy.flat_map(|it| &it.jobs).filter_map(Job::gathers_until).min()
+    /// Whether it awaits so many replies that waking for each would cost more than reading them. A relay
+    /// with children never rests, since all below it would wait.
+    pub fn may_rest(&self) -> bool {
+        let jobs = self.sweeps.iter().filter(|it| it.jobs_at.is_some()).flat_map(|it| &it.jobs);
+        self.neighbours.children().is_empty()
+            && jobs.map(|it| it.awaited).sum::<usize>() > TUNING.few_hosts
     }
 
     /// Forgets the views that the queriers have stopped using.
