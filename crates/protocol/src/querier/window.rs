@@ -7,10 +7,13 @@ use std::{collections::VecDeque, time::Duration};
 
 use crate::{Time, tuning::TUNING};
 
-/// Relays can hold witnesses back, but cannot shrink it below a few queries' worth, or below one witness
-/// for every so many hosts.
-const LEAST: usize = 2400;
+/// Relays can hold witnesses back, but cannot shrink it below one query's worth, or below one witness for
+/// every so many hosts.
+const LEAST: usize = 600;
 const HOSTS_PER_WITNESS: usize = 50;
+
+/// A fleet whose receipts are prompt is trusted with this many before it has shown any rate.
+const ON_TRUST: usize = 4 * LEAST;
 
 #[derive(Default)]
 pub struct Window {
@@ -27,7 +30,7 @@ impl Window {
     }
 
     /// Call it at each tick, with the size of the fleet and its median round trip.
-    pub fn size(&mut self, now: Time, hosts: usize, trip: Duration) -> usize {
+    pub fn size(&mut self, now: Time, hosts: usize, trip: Duration, is_prompt: bool) -> usize {
         let span = now - self.since;
         if span >= TUNING.longest_pause {
             self.rates.retain(|it| now - it.0 < TUNING.sweep_lifetime);
@@ -36,6 +39,10 @@ impl Window {
         }
         let best = self.rates.iter().fold(0.0, |best, it| it.1.max(best));
         let shown = best * (trip + 2 * TUNING.queueing).as_secs_f64();
-        (shown as usize).max(hosts / HOSTS_PER_WITNESS).max(LEAST)
+        (shown as usize).max(hosts / HOSTS_PER_WITNESS).max(if is_prompt {
+            ON_TRUST
+        } else {
+            LEAST
+        })
     }
 }

@@ -25,7 +25,8 @@ impl OpenSweep {
             sweep.queries.iter().filter(|it| it.awaits_turn()).map(|it| place(sweep, it)).min()
         };
         let next_elsewhere = others.iter().filter_map(waiting).min();
-        let window = limits.window.size(now, self.size().hosts, self.median_trip);
+        let is_prompt = self.lag.of_most() < TUNING.short_patience;
+        let window = limits.window.size(now, self.size().hosts, self.median_trip, is_prompt);
         let mut refused = Vec::new();
         for index in 0..self.queries.len() {
             let is_next = next_elsewhere.is_none_or(|it| place(self, &self.queries[index]) <= it);
