@@ -22,6 +22,8 @@ that off. We thought that it must be off whenever the network makes the loss, si
 
 ## Loss at the sender, delay at the receiver
 
+*What goes to a store's relay is now [delayed by its sender](fixed-costs.md#the-lab).*
+
 We did not try `tc netem` or a proxy: the first needs root, and the second doubles the datagrams. The sender draws each copy's
 loss, so a lost copy costs nothing. The receiver holds what arrives until the kernel's timestamp plus the delay, so a busy receiver
 makes a datagram late and never early. `bench` checks the result from end to end, by comparing datagrams delivered with datagrams
