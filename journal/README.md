@@ -6,7 +6,7 @@
 2. **[The count comes from the receipts, and a sketch backs it.](exact-count.md)** Scaling up a signed sample read 4,081 matches as anything from 3,897 to 4,303. Signatures from everyone [cost about 100 CPU-seconds a question](baseline.md).
 3. **[Every store has a flow of its own.](flows.md)** One round trip and one rate for the whole fleet verified 0 of 60 questions once stores' links differed. Flows verified 900 of 900, and are slower where all links are alike.
 4. **[Down is not hidden.](check-ins.md)** Agents check in, and [give notice](notices.md) of switching off, on a path that has no relay. So a fleet can be mostly asleep or partly broken without raising the amount that relays can hide.
-5. **[One sweep carries all the waiting questions.](wide-sweeps.md)** Most of a question's cost is reaching the hosts, so up to 64 share one datagram. [One querier sweeps](shards.md), because dividing the stores among five was no faster.
+5. **[One sweep carries all the waiting questions.](wide-sweeps.md)** Most of a question's cost is reaching the hosts, so up to 255 share a sweep, in [pages](pages.md) if need be. [One querier sweeps](shards.md), because dividing the stores among five was no faster.
 6. **[Paths form a mesh.](paths.md)** With a tenth of the relays lost, it cuts off 0.1% of the agents, where three separate trees cut off 2%.
 7. **[Hosts on a LAN answer together.](store-lans.md)** One of them polls the rest and vouches for nobody, which took a store's uplink from 707 bytes a host to 130.
 8. **[A querier never trusts its own disk.](recovery.md)** At every start it asks the others what it may have forgotten, so an old or empty disk loses no saved answer. The price is that a bare majority cannot always restart.
@@ -59,6 +59,12 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 |---|---|---|
 | [flows](flows.md) | A flow for each store with one primary relay, over three relays at once | On the uneven fleet, 900 of 900 verified against 0 of 60, with a p99 of 3.0 s. The uniform fleet is slower than it was. |
 | [where-the-time-goes](where-the-time-goes.md) | The merged timing core, at 400,000 hosts | A median of 2.5 to 2.8 s, against 2.8 to 3.1. At 600 a minute, 896 of 900 verified against 660. |
+| [witnesses-in-turn](witnesses-in-turn.md) | A window on witnesses that follows their rate, over never refusing after a sweep has begun | It was the only one of five designs to pass the tests of both overloaded and stalled fleets. |
+| [pages](pages.md) | A fountain code for a sweep's text, over copies or repeats | Of 20 long questions at once, 18 were verified against 0 or 1. Large stores on narrow lines then leave hosts unheard. |
+| [lookups](lookups.md) | Asking a few hosts directly, over a place in a sweep | At 400,000 hosts under an incident's load, a median of 0.37 s against 2.6 s. Only the slower run had monitors. |
+| [closing-a-part](closing-a-part.md) | A fixed time after each part's bulk, over counting from its last news | Simulated sweeps closed 0.1 to 0.3 s sooner on one seed, and no sooner on another. The rest of the wait is the patience that is promised. |
+| [cost-of-a-query](cost-of-a-query.md) | Leaving witnesses to the primary, and visiting a flow only for news | In the simulator, 8,866 reports reached the sweeper, against 13,998. |
+| [cost-of-an-answer](cost-of-an-answer.md) | One ranking of the fleet, and an index of names | Concluding an answer of 40 matches takes 12.8 ms, against 41.7. |
 | [local-trouble](local-trouble.md) | Holding sweeps back from a stalled machine, and waiting for it | On virtual time, a stall of 2 s cost 49 answers of 90, and now none. |
 | [healing](healing.md) | Skipping a dead hop, over promoting or removing relays | With the top relays dead, no answer had a count for 285 s, until an operator removed them. |
 | [drills-at-full-size](drills-at-full-size.md) | What each fault costs among 400,000 hosts | No answer was wrong, but every fault missed its target. |
@@ -72,7 +78,7 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [speed](speed.md) † | Round 2's figures, against their targets | A p99 of 0.84 s, against a target of 0.7. 1,200 a minute, against the first design's 360. |
 | [many-machines](many-machines.md) † | The same on separate machines | On 30, all 300 verified with a median of 0.98 s, against 170 of 180 and 3 s. |
 | [one-sweep](one-sweep.md) † | Joining the leader's sweep, over waiting for the next | A median of 0.80 s against 1.15 s. At 600 a minute, 250 of 250 verified against 165 of 200. |
-| [wide-sweeps](wide-sweeps.md) | Up to 64 compressed questions in a sweep, over about 11 | Bursts of 48 cost 0.37 CPU-seconds a verified question, against 0.71. Sudden overload is handled worse. |
+| [wide-sweeps](wide-sweeps.md) † | Up to 64 compressed questions in a sweep, over about 11 | Bursts of 48 cost 0.37 CPU-seconds a verified question, against 0.71. Sudden overload is handled worse. |
 | [store-lans](store-lans.md) | A collector on each LAN, over asking each host | 130 bytes a host on the uplink, against 707. |
 | [real-lans](real-lans.md) | Finding the segment from the subnet and its gateway | On real bridges, receipts took an eleventh of the bytes. |
 | [layers](layers.md) | Two layers of relays, over three | A median of 0.68 s against 0.85 s. |
@@ -163,6 +169,7 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [feeds-with-two-readings](feeds-with-two-readings.md) | Asking, over guessing | 244 of 253 real files need no option, and six of the rest had listed a source. |
 | [memory-of-feeds](memory-of-feeds.md) | JSON read a level at a time, and one feed at a time | One feed took a querier to 870 MB, and now to 140. |
 | [hash-index](hash-index.md) | One index of every local disk, for all hash indicators | On 209,000 files, 40 s of CPU at first and 3 s a scan. |
+| [finding-libraries](finding-libraries.md) | Scanning often only after a question, and no guess at a jar's group | It found all 668 libraries that syft did, one without a version, for 0.025% of a core when idle. |
 | [what-a-scan-did-not-read](what-a-scan-did-not-read.md) | Searching each container's tree, less what was seen, and one list of reasons to skip | A miner in a container's `/tmp` was `clean`. |
 | [preloaded-libraries](preloaded-libraries.md) | Starting again with the C library first | A `readdir` filter had hidden a process. |
 | [beside-a-command](beside-a-command.md) | Every variable's name, and only some values | `LD_PRELOAD` in a unit was in no fact. |
