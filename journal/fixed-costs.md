@@ -28,7 +28,7 @@ So we counted messages and wake-ups, on 8,000 to 24,000 agents. Those runs share
 **Knocks.** The manual asks for a NAT that remembers a flow for a minute, so any querier can still reach a host straight after a takeover. One that forgets in 30 s keeps the path to the sweeper, and may lack that to a successor for up to 25 s. It breaks the relays' links too, unless `--keepalive-s` is lowered.
 A host knocks at all queriers at the full rate while it gets no sweeps, and for 100 s after they change hands, since that is when queriers may have lost its address. Knocking only at the sweeper and its successor would save more, but two queriers may be lost together.
 
-**The rest** delays a relay's reading and timers by 10 ms on average, and only during a store's bulk. The median waits of the pairs were 0 to 0.1 s apart, which is their noise. A relay that has read 256 datagrams at once does not rest for 5 s, or a flood could fill its buffer meanwhile. The simulator and the tests on virtual time do not rest.
+**The rest** delays a relay's reading and timers by 10 ms on average, and only during a store's bulk. With usual stores, the median waits of the pairs were 0 to 0.1 s apart, which is their noise. A relay that has read 256 datagrams at once does not rest for 5 s, or a flood could fill its buffer meanwhile. The simulator and the tests on virtual time do not rest.
 
 ## The lab
 
@@ -39,7 +39,7 @@ Now the busier end of a link applies its delay, and a datagram is held once. Eve
 |---|--:|--:|
 | Store relays, idle | 1,240 | 740 |
 | Three processes of agents, idle | 2,750 | 1,280 |
-| Store relays, for each sweep | about 7,700 | about 4,600 |
+| Store relays, for each sweep | about 7,700 | about 4,800 |
 
 A relay or a process of agents that is killed now takes with it what it sent in its last 30 ms or so, which is a little harsher than before.
 
