@@ -309,7 +309,10 @@ fn only_its_successor_sweeps_for_the_open_questions_of_a_killed_sweeper() {
 
 #[test]
 fn only_its_successor_sweeps_for_the_open_questions_of_a_sweeper_that_is_told_to_stop() {
-    lose_the_sweeper_in_mid_sweep(|rig, sweeper, _| rig.fault(&["stop", sweeper]));
+    lose_the_sweeper_in_mid_sweep(|rig, sweeper, _| {
+        rig.fault(&["stop", sweeper]);
+        assert!((0..5).all(|it| resumed(rig, it) == 0), "it left its own sweeps unfinished");
+    });
 }
 
 #[test]

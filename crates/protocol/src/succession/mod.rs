@@ -307,6 +307,9 @@ impl<Id: Copy + Ord> Succession<Id> {
         // Only a beat from after the lead has lasted shows that the rival is still there.
         let must_go = self.fitness.readiness == Readiness::Unable
             || rival.is_some_and(|(_, it)| is_due_by(it, it.heard_at));
+        if let Some((_, rival)) = rival.filter(|_| must_go) {
+            tracing::warn!(?own, other = ?rival.latest.fitness, "handing over to a fitter querier");
+        }
         self.successor = rival.map(|it| it.0).or_else(|| self.choose_successor());
         if let Some(successor) = self.successor.filter(|_| must_go) {
             let is_at_once = self.handed_at.is_some_and(|it| now - it < self.rest + WIDE_LEAD_FOR);

@@ -200,3 +200,15 @@ fn the_role_moves_neither_for_single_poor_answers_nor_for_callers_in_a_hurry() {
     }
     assert_eq!(queriers.moves(), 0);
 }
+
+/// Otherwise the role would move just as the extra paths come into use.
+#[test]
+fn poor_answers_are_not_held_against_a_sweeper_whose_pings_show_the_top_relays_down() {
+    let mut world = Pair::new(HOSTS, 5).world;
+    world.drop_if(|sent| sent.to() == 0);
+    for _ in 0..3 {
+        world.submit("true");
+        let reach = (0..45).fold(Reach::default(), |_, _| super::gauge(&mut world));
+        assert_eq!((reach.stores, reach.answers_poorly), (0, false));
+    }
+}
