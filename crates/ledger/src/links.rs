@@ -22,6 +22,10 @@ const LATEST_FEW: usize = 12;
 const MANY_LOSSES: usize = 3;
 const EXCHANGES_KEPT: usize = 64;
 const FEW_LOSSES: usize = 1;
+/// A thread that is held up this long can have its exchanges overtaken by those of another thread. None
+/// counts as lost while such a pause may be among the latest few.
+const PAUSE: Duration = Duration::from_millis(50);
+const PAUSE_EXCUSES_FOR: Duration = Duration::from_millis(1500);
 /// A lossy link has lucky moments.
 const POOR_FOR_AT_LEAST: Duration = Duration::from_secs(2);
 
@@ -30,6 +34,8 @@ const POOR_FOR_AT_LEAST: Duration = Duration::from_secs(2);
 pub struct Pulse {
     /// False while it catches up, has a failing disk, or is about to stop.
     is_willing: bool,
+    #[serde(default)]
+    has_paused: bool,
     /// For each querier that replies to it.
     #[serde(default)]
     seen: BTreeMap<NodeId, Losses>,
@@ -47,6 +53,7 @@ pub struct Links {
     own: NodeId,
     others_needed: usize,
     is_retiring: bool,
+    paused_at: Option<Instant>,
     peers: BTreeMap<NodeId, Link>,
     poor_until: BTreeMap<NodeId, Instant>,
 }
@@ -82,11 +89,23 @@ impl Links {
     pub fn new(own: NodeId, others: impl Iterator<Item = NodeId>) -> Self {
         let peers = BTreeMap::from_iter(others.map(|it| (it, Link::default())));
         let others_needed = peers.len().div_ceil(2);
-        Self { own, others_needed, is_retiring: false, peers, poor_until: BTreeMap::new() }
+        Self {
+            own,
+            others_needed,
+            is_retiring: false,
+            paused_at: None,
+            peers,
+            poor_until: BTreeMap::new(),
+        }
     }
 
     pub fn retire(&mut self) {
         self.is_retiring = true;
+    }
+
+    /// Notes that a sleep of this querier has ended, which was `due` to then.
+    pub fn wake(&mut self, due: Instant, now: Instant) {
+        self.paused_at = (now >= due + PAUSE).then_some(now).or(self.paused_at);
     }
 
     /// Notes a small request, on a connection that is already open.
@@ -134,7 +153,8 @@ impl Links {
     pub fn pulse(&self, is_sound: bool, now: Instant) -> Pulse {
         let replying = self.peers.iter().filter(|(_, it)| it.last_reply.is_some());
         let seen = replying.map(|(&id, it)| (id, it.losses(now))).collect();
-        Pulse { is_willing: is_sound && !self.is_retiring, seen }
+        let has_paused = self.paused_at.is_some_and(|at| now < at + PAUSE_EXCUSES_FOR);
+        Pulse { is_willing: is_sound && !self.is_retiring, has_paused, seen }
     }
 
     /// The queriers that need a lossy link for a majority, while a willing one has sound links to one.
@@ -144,7 +164,11 @@ impl Links {
         // What both ends of each link of a querier have seen.
         let links = |id: NodeId| {
             let all = &all;
-            let seen = move |by: NodeId, of: NodeId| all[&by].seen.get(&of).copied();
+            let seen = move |by: NodeId, of: NodeId| {
+                let (losses, is_excused) =
+                    (*all[&by].seen.get(&of)?, all[&by].has_paused || all[&of].has_paused);
+                Some(if is_excused { Losses { lately: 0, ..losses } } else { losses })
+            };
             let ends = all.keys().map(move |&other| [seen(id, other), seen(other, id)]);
             ends.filter(|it| it.iter().any(Option::is_some))
                 .map(|it| it.map(Option::unwrap_or_default))
@@ -193,12 +217,24 @@ mod tests {
         is_willing: impl Fn(NodeId) -> bool,
         trip_ms: impl Fn([NodeId; 2], u64) -> u64,
     ) -> Vec<(NodeId, u64)> {
+        poorly_linked_while_starved(&[], is_willing, trip_ms)
+    }
+
+    /// Those that are `starved` wake 100 ms late once a second, until 7 s.
+    fn poorly_linked_while_starved(
+        starved: &[NodeId],
+        is_willing: impl Fn(NodeId) -> bool,
+        trip_ms: impl Fn([NodeId; 2], u64) -> u64,
+    ) -> Vec<(NodeId, u64)> {
         let start = Instant::now();
         let at = |ms| start + Duration::from_millis(ms);
         let others = |id| (1..=5).filter(move |&it| it != id);
         let mut all = BTreeMap::from_iter((1..=5).map(|id| (id, Links::new(id, others(id)))));
         let (mut open, mut found) = (Vec::new(), BTreeMap::new());
         for ms in (0..10_000).step_by(10) {
+            for id in starved.iter().filter(|_| ms % 1000 == 100 && ms < 7000) {
+                all.get_mut(id).unwrap().wake(at(ms - 100), at(ms));
+            }
             for (from, to) in (1..=5).flat_map(|id| others(id).map(move |to| (id, to))) {
                 if ms % 100 == 0 {
                     all.get_mut(&from).unwrap().begin(to, at(ms));
@@ -255,6 +291,15 @@ mod tests {
             if leaves_the_first_site(ends) && (5000..5400).contains(&ms) { 720 } else { 30 }
         };
         assert_eq!(poorly_linked(|_| true, cut), []);
+    }
+
+    #[test]
+    fn a_starved_querier_at_either_end_makes_no_link_lossy_until_its_pauses_have_stopped() {
+        for starved in [&[1, 2][..], &[3, 4, 5]] {
+            let found =
+                poorly_linked_while_starved(starved, |_| true, losing(leaves_the_first_site));
+            assert!(matches!(found[..], [(1, 7500..), (2, 7500..)]), "{found:?}");
+        }
     }
 
     #[test]

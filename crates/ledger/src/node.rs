@@ -42,7 +42,7 @@ pub type Listener = Arc<dyn Fn(NodeId, Bytes) + Send + Sync>;
 
 pub struct Node {
     pub config: Config,
-    pub peers: Peers,
+    pub peers: Arc<Peers>,
     pub watches: Arc<Watches>,
     pub lifecycle: watch::Sender<Lifecycle>,
     /// The leader while its heartbeats arrive, or this querier while it leads and hears a quorum.
@@ -128,7 +128,7 @@ impl Node {
         Node {
             poorly_linked: Default::default(),
             serving: Default::default(),
-            peers: Peers::new(config.clone()),
+            peers: Peers::new(config.clone()).into(),
             #[cfg(feature = "test-hooks")]
             skips_survey: config.is_resumed.into(),
             config,

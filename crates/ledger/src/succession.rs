@@ -34,7 +34,9 @@ pub async fn run(node: &Node, raft: &Raft) -> Infallible {
                 tracing::warn!(queriers = ?poor, "these now lose packets to most of the others");
                 node.poorly_linked.send_replace(poor);
             }
+            let due = Instant::now() + LOOK_EVERY;
             sleep(LOOK_EVERY).await;
+            node.peers.links().wake(due, Instant::now());
         }
     };
     tokio::join!(judge, pulses).0

@@ -19,6 +19,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
+use tokio::sync::oneshot;
 
 pub use address_book::{ADDRESSES, AddressBook};
 pub use connection::Connection;
@@ -32,6 +33,8 @@ pub use transfer::{PIECE_TIMEOUT, fetch_copy};
 
 use crate::links::Links;
 use crate::{Config, NodeId};
+
+const HELLO_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Idle connections are pooled by use, so that a burst of calls takes none from Raft.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -76,9 +79,9 @@ impl Peers {
     }
 
     /// Sends a request. If a pooled connection fails, the request is sent again on a new one, so
-    /// every request must be idempotent.
+    /// every request must be idempotent. Opening a connection has a `timeout` to itself.
     pub async fn call(
-        &self,
+        self: &Arc<Self>,
         to: NodeId,
         request: &Request,
         timeout: Duration,
@@ -87,25 +90,36 @@ impl Peers {
     }
 
     pub async fn call_on(
-        &self,
+        self: &Arc<Self>,
         lane: Lane,
         to: NodeId,
         request: &Request,
         timeout: Duration,
     ) -> io::Result<Reply> {
-        let result = within(timeout, async {
-            if let Some(connection) = self.take_idle(to, lane)
-                && let Ok(reply) = self.exchange((to, lane), connection, request).await
-            {
-                return Ok(reply);
+        if let Some(connection) = self.take_idle(to, lane) {
+            match within(timeout, self.exchange((to, lane), connection, request)).await {
+                Ok(reply) => return Ok(reply),
+                Err(error) if error.kind() == io::ErrorKind::TimedOut => {
+                    self.close_idle(to, lane);
+                    return Err(error);
+                }
+                Err(_) => {}
             }
-            self.exchange((to, lane), self.connect(to).await?, request).await
-        })
-        .await;
-        if result.is_err() {
-            self.close_idle(to, lane);
         }
-        result
+        let connection = within(timeout, self.open(to, lane)).await?;
+        within(timeout, self.exchange((to, lane), connection, request)).await
+    }
+
+    /// Opening takes three round trips. If the caller gives up meanwhile, the next gets the connection.
+    /// Otherwise no call might ever have time for one, on a busy machine or a long link.
+    async fn open(self: &Arc<Self>, to: NodeId, lane: Lane) -> io::Result<Connection> {
+        let (peers, (opened, connection)) = (self.clone(), oneshot::channel());
+        tokio::spawn(async move {
+            if let Err(Ok(unwanted)) = opened.send(within(HELLO_TIMEOUT, peers.connect(to)).await) {
+                peers.keep_idle(to, lane, unwanted);
+            }
+        });
+        connection.await.map_err(io::Error::other)?
     }
 
     /// Takes a pooled connection, skipping any that the peer has closed or that leads to a replaced

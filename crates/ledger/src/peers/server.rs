@@ -10,13 +10,12 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 
 use super::message::Hello;
-use super::{Connection, Reply, Request, transfer, within};
+use super::{Connection, HELLO_TIMEOUT, Reply, Request, transfer, within};
 use crate::consensus::Types;
 use crate::node::Node;
 use crate::{Unavailable, absence, calls};
 
 const MAX_CONNECTIONS: usize = 2048;
-const HELLO_TIMEOUT: Duration = Duration::from_secs(3);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// With the usual backlog of 128, a burst of calls would lose SYNs, and each would wait a second.

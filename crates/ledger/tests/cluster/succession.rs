@@ -68,3 +68,17 @@ async fn the_lead_leaves_a_data_centre_that_loses_packets() {
     let sends_clients_away = || ready().eq([false, false, true, true, true]).then_some(());
     eventually("only the clean majority says that it is ready", sends_clients_away).await;
 }
+
+/// A starved machine has the same effect as this distance.
+#[tokio::test(flavor = "multi_thread")]
+async fn queriers_find_a_leader_again_although_no_call_has_time_to_open_a_connection() {
+    let cluster = Cluster::new(3).await;
+    cluster.cuts.set_delay(Duration::from_millis(140));
+    cluster.cuts.separate(&[1, 2], &[2, 3]);
+    let has_no_leader = || (1..=3).all(|id| cluster.at(id).status().leader.is_none());
+    eventually("the leader is lost", || has_no_leader().then_some(())).await;
+    // By then a call has timed out on every link, and its idle connections are closed.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    cluster.cuts.heal();
+    cluster.save(1, 0..1).await;
+}

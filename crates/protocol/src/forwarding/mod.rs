@@ -23,6 +23,8 @@ const TIME_TO_BLAME: Duration = Duration::from_millis(2200);
 pub const REPLY_TRAVEL: Duration = Duration::from_millis(100);
 /// A sweep with less time than this is seldom worth starting.
 pub const TIME_TO_ASK_AGAIN: Duration = Duration::from_millis(1000);
+/// A resumed sweep may go on for this much longer, out of the time that its callers have kept for saving.
+pub const OVERTIME: Duration = Duration::from_millis(250);
 /// Enough for the second in line to take over.
 const SUCCESSOR_DUE: Duration = Duration::from_millis(800);
 const MOST_SWEEPERS_ASKED: usize = 3;

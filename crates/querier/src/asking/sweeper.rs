@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tallyproof_api::refusal::RefusalCode;
 use tallyproof_ledger::{Ledger, NodeId, wire};
 use tallyproof_protocol::forwarding::{
-    self, Circumstances, Forwarding, Refused, Step, TIME_TO_ASK_AGAIN, Times,
+    self, Circumstances, Forwarding, OVERTIME, Refused, Step, TIME_TO_ASK_AGAIN, Times,
 };
 use tallyproof_protocol::{
     Claim, Copies, Health, LastHeard, PathState, Progress, Prompt, Querier, Time,
@@ -536,6 +536,7 @@ impl Sweeper {
         CountRequest { prompt, held, within, claim, is_repeat, asker, goes_first, watched, .. }: CountRequest,
     ) -> Result<Swept, Refusal> {
         let until = Instant::now() + within;
+        let confirmed_by = if is_repeat { until + OVERTIME } else { until };
         let mut recalled = recall(&self.ledger, &self.overlay, &prompt).await;
         let outsiders = self.standing.outsiders.known().await?;
         let mut peers = [self.ledger.watch_leader(), self.overlay.role.watch()];
@@ -558,8 +559,10 @@ impl Sweeper {
                     }
                 }
             };
-            let (((mut collected, late), was_resumed), mut known) =
-                tokio::try_join!(sweep, self.standing.confirm(&prompt, &prepared, until).map(Ok))?;
+            let (((mut collected, late), was_resumed), mut known) = tokio::try_join!(
+                sweep,
+                self.standing.confirm(&prompt, &prepared, confirmed_by).map(Ok)
+            )?;
             if was_resumed {
                 tracing::info!(id = %collected.answer_id(), "answered by resuming a sweep");
                 known.accept_version();

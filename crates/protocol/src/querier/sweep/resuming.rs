@@ -11,6 +11,7 @@ use super::{
 };
 use crate::{
     Time,
+    forwarding::OVERTIME,
     querier::{Cores, fleet_state::FleetState, takeover::Opening},
     succession::TAKEN_OVER_AFTER,
     tuning::TUNING,
@@ -52,6 +53,11 @@ impl OpenSweep {
         for (query, opened) in self.queries.iter_mut().zip(&opening.queries) {
             (query.sketch.key, query.complement.key) = (opened.rank_key, opened.rank_key);
             query.takeovers = self.orders.takeovers;
+            if opening.takeovers == 0 {
+                // A caller in a hurry has kept less.
+                let (asked_at, deadline) = (query.request.asked_at, query.request.deadline);
+                query.request.deadline = deadline + OVERTIME.min((deadline - asked_at) / 15);
+            }
         }
         for (flow, &ms) in self.flows.iter_mut().zip(&opening.starts_ms) {
             let asked_at = self.started_at + gap + Duration::from_millis(ms.into());

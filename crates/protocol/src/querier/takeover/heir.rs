@@ -137,7 +137,7 @@ impl Querier {
         });
         self.sweeps[at].carry_on(now, &mut self.fleet, &self.cores);
         self.takeover.testator.follow(&self.sweeps[at], replies);
-        tracing::info!(?age, ?gap, queries = opening.queries.len(), "resuming a sweep");
+        tracing::debug!(?age, ?gap, queries = opening.queries.len(), "resuming a sweep");
         Some(())
     }
 
