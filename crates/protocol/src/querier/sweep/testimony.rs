@@ -4,10 +4,7 @@ use std::collections::BTreeMap;
 
 use tallyproof_sketch::QueryMask;
 
-use crate::{Time, timing::Retry, wire::Seats};
-
-/// So many hosts whose witnesses have come are asked again through the routes that brought none.
-pub const CHECKED_HOSTS: usize = 3;
+use crate::{Time, querier::blame::CHECKED_HOSTS, timing::Retry, wire::Seats};
 
 #[derive(Default)]
 pub struct Testimony {
@@ -66,6 +63,11 @@ impl Testimony {
 
     pub fn owes_any(&self, queries: QueryMask) -> bool {
         !queries.is_empty() && self.owed.values().any(|&it| !(it & queries).is_empty())
+    }
+
+    /// The seats that owe a witness in any of these queries.
+    pub fn seats_in(&self, queries: QueryMask) -> Seats {
+        self.owed.iter().filter(|it| !(*it.1 & queries).is_empty()).map(|it| *it.0).collect()
     }
 
     pub fn seats(&self) -> Seats {

@@ -2,11 +2,8 @@
 
 use tallyproof_sketch::Obstacle;
 
-use crate::querier::{
-    Scope,
-    fleet_state::FleetState,
-    sweep::{OpenSweep, Presence},
-};
+use super::{OpenSweep, Presence};
+use crate::querier::{Scope, fleet_state::FleetState};
 
 /// An obstacle is named only if it explains most of the hosts in scope that the relays did not bring.
 pub fn find_obstacle(sweep: &OpenSweep, scope: &Scope, fleet: &FleetState) -> Option<Obstacle> {
