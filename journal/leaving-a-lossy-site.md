@@ -4,6 +4,20 @@
 
 Unless it says otherwise, a figure is from `tallyproof-lab drill` on four cores of a busy machine: 20,000 uneven agents, three sites 30 ms apart, 300 questions a minute, and a release build. Other changes to the sweep were made between the runs, so only the large differences mean much. No answer was wrong or saved twice.
 
+## At full size
+
+One drill at `0584128a`, with 400,000 agents on 32 quiet cores, before the 250 ms below. It was ended during its last fault, so it printed no count of wrong answers.
+
+| Fault | Missed before, in three drills | Missed | Those were asked |
+|---|--:|--:|---|
+| None | 0 of 191 | 0 of 72 | |
+| A rolling restart | 27 of 576 | 0 of 153 | |
+| A lossy site | 186 of 197 | 6 of 64 | 0.2 to 1.5 s before the fault |
+| The sweeper frozen | 19 of 186 | 10 of 60 | 1.5 to 2.9 s before |
+| A site killed | 16 of 184 | 6 of 66 | 0.3 to 2.8 s before |
+
+**So only the restart meets 99.5%.**
+
 ## A site that loses a fifth of its packets
 
 Sweeps survive that. TCP between queriers does not: it moves some 30 kB/s, which is less than the answers.
@@ -35,6 +49,8 @@ In the logs, all queriers knew within 0.4 s of each other, and the lead moved 0.
 | Pulse faster after a slow pulse | A starved machine would then get more work. Not built. |
 | **Count exchanges that a later one overtakes** | Chosen. Pulses take turns on four connections, at the old rate, and beats count too. |
 
+Overtaking alone was not enough. On a starved machine one thread can be held up while another runs, and two test fleets then called a querier poorly linked for 2 s. So no loss counts on a link while either end has woken 50 ms late in the last 1.5 s.
+
 Hedged calls were not built. A second copy helps a small message, but the trouble was the large ones, and leaving the site ends both. The thresholds were chosen by arithmetic, so that a loss of 2 to 10% on every link seldom moves anything. That was not measured.
 
 ## A rolling restart
@@ -47,7 +63,8 @@ At 20,000 agents no restart had missed before (0 of 162). Afterwards one run mis
 
 Resuming costs the 0.3 s of silence, a round of orders, and the path with no relay again. A question that takes 2.3 s has that to spare, and one that takes 3.2 s does not. So three freezes missed none of 183 here, and three lost sites none of 179, while the full size missed 6 to 10%.
 
-OVERTIME
+A resumed sweep now gets 250 ms more, out of the 600 that are kept for saving. In the simulator, with 120,000 hosts, a median wait of 3.0 s and a freeze every 5 s, that alone took the misses from 30 of 230 to 22, on seeds 11 and 12. With 40,000 hosts and a median of 2.4 s, none of 115 missed with it.
+**The rest goes only when the usual wait gets shorter.** Copying the replies that came with no relay, and counting the gap as the hosts' silence, would each gain a few tenths. Neither was built.
 
 ## Every top relay dead
 
@@ -62,4 +79,7 @@ With only those threads at the lowest priority, 138 of 140 were verified, and th
 
 ## A starved machine
 
-STARVED
+**Queriers could stay without a leader for good.** A call that timed out closed its connections, and the next had to open one within its own 0.6 or 1 s. Opening and calling take four round trips, so above about 250 ms each, no call ever finished. Three test fleets had no leader for 5 to 10 s on a crowded machine, and 140 ms of delay each way repeated it for a whole minute.
+A connection is now kept if it opens after its caller has given up, and the call has its own time after that. This fits [the restore that found no leader for 60 s](bugs/r3-tests-that-fail-by-chance.md), whose pre-votes timed out, but that test was not made to fail again.
+
+With a whole fleet of 12,000 on one core, the old build missed 75 of 75 with no fault, as `overloaded`. The role did move, seven times in four minutes, and as little as 6 s apart. The rule for poor answers can move it only once in two minutes. A sweeper now logs its fitness and its rival's when it hands over.
