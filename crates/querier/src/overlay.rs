@@ -595,6 +595,8 @@ mod tests {
         for _ in 0..20 {
             let (reads, note) = (reads.clone(), note.clone());
             let slow = move |querier: &mut Querier, now, _: &mut _| {
+                // A sweep is then due at once.
+                querier.set_gathering(Duration::ZERO);
                 querier.put(now, unix_ms(), "true".into(), Duration::from_secs(5)).ok();
                 std::thread::sleep(2 * COMMANDS_TURN);
                 note.send(reads.load(SeqCst)).unwrap();
