@@ -21,6 +21,11 @@ const VERDICTS_COST: usize = QUERY_COST / 4;
 /// itself does, so fewer would only waste more of the fleet's time.
 const HOSTS_PER_QUERY: usize = 6000;
 
+/// A sweep brings no more verdicts than this, or so many queries if that is more. The sweeper must take
+/// them in while the replies are due, and no window spreads them.
+const MOST_VERDICTS: usize = 44_000_000;
+const ALWAYS_FITTING: usize = 64;
+
 const WIDEST: usize = Form::Paged.max_queries();
 
 /// So few queries are not taken for the cause of any lateness until an answer is spoiled.
@@ -90,6 +95,11 @@ impl Limits {
         queries.saturating_sub(1) * hosts.min(QUERY_COST) < QUERY_COST
     }
 
+    /// The most queries for the next sweep of so many hosts.
+    pub fn width_for(&self, hosts: usize) -> usize {
+        self.width().min((MOST_VERDICTS / hosts.max(1)).max(ALWAYS_FITTING))
+    }
+
     pub fn width(&self) -> usize {
         self.width.get() as usize
     }
@@ -122,7 +132,7 @@ impl Limits {
 
     /// Learns that a sweep had time for only so many of its queries.
     pub fn cap(&mut self, size: Size, served: usize) {
-        self.width.set(served.max(size.hosts / HOSTS_PER_QUERY) as f64);
+        self.width.set(served.max(least_width(size.hosts)) as f64);
     }
 
     /// Learns that answers are spoiled by something other than the load.
@@ -139,6 +149,23 @@ impl Limits {
 
     fn follow_width(&mut self, now: Time, size: Size, used: usize, lag: Duration) {
         self.width.follow(now, size.started_at, used as f64, lag, TUNING.lag);
-        self.width.set(self.width.get().max((size.hosts / HOSTS_PER_QUERY) as f64));
+        self.width.set(self.width.get().max((least_width(size.hosts)) as f64));
+    }
+}
+
+fn least_width(hosts: usize) -> usize {
+    (hosts / HOSTS_PER_QUERY).min(ALWAYS_FITTING)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_large_fleets_sweeps_are_neither_as_wide_as_a_small_ones_nor_narrowed_by_load() {
+        let mut limits = Limits::default();
+        assert_eq!([6000, 400_000, 2_000_000].map(|it| limits.width_for(it)), [255, 110, 64]);
+        limits.cap(Size { started_at: Time::default(), hosts: 400_000, queries: 110 }, 1);
+        assert_eq!(limits.width_for(400_000), 64);
     }
 }

@@ -67,7 +67,10 @@ impl Querier {
     /// What the next sweep may carry.
     pub fn capacity(&self) -> Capacity {
         let form = self.fleet.form;
-        Capacity { form, queries: self.fleet.limits.width().min(form.max_queries()) }
+        Capacity {
+            form,
+            queries: self.fleet.limits.width_for(self.topology.hosts.len()).min(form.max_queries()),
+        }
     }
 
     /// About how many more questions like this one could be started in time.

@@ -7,13 +7,13 @@ use std::{collections::VecDeque, time::Duration};
 
 use crate::{Time, tuning::TUNING};
 
-/// Relays can hold witnesses back, but cannot shrink it below one query's worth, or below one witness for
-/// every so many hosts.
-const LEAST: usize = 600;
+/// Relays can hold witnesses back, but cannot shrink it below what a far fleet needs for a modest load,
+/// or below one witness for every so many hosts.
+const LEAST: usize = 900;
 const HOSTS_PER_WITNESS: usize = 50;
 
 /// A fleet whose receipts are prompt is trusted with this many before it has shown any rate.
-const ON_TRUST: usize = 4 * LEAST;
+const ON_TRUST: usize = 4800;
 
 #[derive(Default)]
 pub struct Window {
