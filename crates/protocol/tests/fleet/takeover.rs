@@ -432,3 +432,17 @@ fn a_lost_top_relay_shows_in_the_queriers_reach_within_a_second() {
         assert_eq!(reach.top_relays, tops.len() - dead);
     }
 }
+
+#[test]
+fn a_question_whose_time_runs_out_during_the_takeover_is_still_verified() {
+    let mut pair = Pair::new(240, 1);
+    let ticket = pair.submit("n < 30");
+    assert_exactly(&pair.answer(ticket), 30);
+    let ticket = pair.submit("n < 31");
+    // The successor lacks the sweep's last replies, and takes over just after its deadline.
+    pair.pass(60);
+    pair.world.pass(BUDGET - ms(GAP_MS + 50));
+    pair.world.replies.remove(&ticket);
+    pair.lose_the_sweeper();
+    assert_exactly(&pair.claimed_answer(), 31);
+}
