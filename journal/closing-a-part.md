@@ -1,5 +1,7 @@
 # Closing a part
 
+**The simulator's answers came 0.1 to 0.3 s sooner. At full size on real sockets the median did not move, and the targets of 1.75 and 2.5 s are missed.**
+
 ## The problem
 
 At full size 99% of the running hosts were heard 1.35 s after a question, and the answer came [a second later](where-the-time-goes.md).
@@ -14,6 +16,7 @@ We printed, for each answer, the part that each kind of wait was for last. In th
 | A far store's canary was chosen among the hosts that had been heard, so it took two trips in a row | It is asked from the start |
 | While most parts lacked one slow host, the repeats of a silent part waited 0.3 s behind theirs | Once three quarters of the fleet are in, they do not |
 | **Only on real sockets:** the tries of the path with no relay took 1.24 s in near stores. Hosts had timed that path while the whole fleet was starting, and do so again only after 200 s | Replies on that path correct it |
+| A late fleet used up its own silent parts' time, and its last hosts were cut off at the last moment | The typical receipt's lateness puts off the first hedge and the wait for a part that lacks many. It moves the last moment too, at most halfway to the deadline. We did not measure this alone |
 
 ## What each gains
 
@@ -32,6 +35,20 @@ These are single runs of 14 to 20 questions in the simulator, with as many death
 | 64,000, seed 2 | None, and all of those | 1.56, 1.56 | Far canaries were last in most sweeps, and were mended after this run |
 
 Each run left under 0.05 running hosts in 10,000 unheard. Over the same seeds, `late/first-700-large-uneven` heard its host in 94 fleets of 96 against 95, and `direct/half-flooded-3-hidden` in 44 of 48 both times.
+
+### On real sockets
+
+One run each, of 30 questions at 50 a minute, with 400,000 uneven agents on 32 quiet cores. Each commit has other changes too.
+
+| Commit | Median, p99, s | From 99% to the last receipt, ms | Unheard in 10,000 on the worst link, at 600 a minute |
+|---|--:|--:|--:|
+| `60dcc58c`, before | 2.53, 3.31 | 936 | 22 |
+| `c17c2856`, with the fixed time | 2.46, 2.91 | 940 | 0.8 |
+| `0584128a`, with the corrected round trip | 2.47, 3.15 | 843 | 9.4, where 5 are promised |
+
+The last column ran from 0.8 to 10.6 over four such runs, so it shows no steady gain.
+With 48,000 agents on four shared cores, the median was 2.32 s before that correction and 2.08 s after it, in one run each.
+The simulator misled us because its bulks come about 0.3 s sooner, with a shorter tail. On real sockets a hundredth of the near parts took over 0.95 s, and their slow hosts came half a second after that. Those hosts are running, so no rule for dead ones shortens the wait for them.
 
 ## What is left, and why
 
