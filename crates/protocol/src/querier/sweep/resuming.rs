@@ -12,6 +12,7 @@ use super::{
 };
 use crate::{
     Time,
+    forwarding::OVERTIME,
     querier::{Cores, fleet_state::FleetState},
     succession::TAKEN_OVER_AFTER,
     tuning::TUNING,
@@ -60,6 +61,11 @@ impl OpenSweep {
         for (query, key) in self.queries.iter_mut().zip(rank_keys) {
             (query.sketch.key, query.complement.key) = (key, key);
             query.takeovers = self.orders.takeovers;
+            if takeovers == 0 {
+                // A caller in a hurry has kept less.
+                let (asked_at, deadline) = (query.request.asked_at, query.request.deadline);
+                query.request.deadline = deadline + OVERTIME.min((deadline - asked_at) / 15);
+            }
         }
         for (flow, &ms) in self.flows.iter_mut().zip(starts_ms) {
             let asked_at = self.started_at + gap + Duration::from_millis(ms.into());
