@@ -81,3 +81,33 @@ So they were slow hosts and far stores, whose datagrams were also lost several t
 - **The tail.** Repeat sooner, or send more copies at once, to the stores whose round trip is long. Close each part at a fixed time after its bulk.
 - **The queue.** It adds up to 0.9 s to the slowest questions, at a load that leaves most cores idle. That is a rule of pacing, and not work.
 - **Not computing.** With no cost at all up to 90%, and none for verifying, the median would fall by under 0.8 s.
+
+## Under load
+
+[An incident's load](incident-load.md) has the runs of the work that followed. These are medians in milliseconds, from one run each of `c52009d6`, except for the sweep of 115 (`c17c2856`).
+
+| Phase | 50 a minute | 600 | 2,000 | A sweep of 115 | 20,000 stores |
+|---|--:|--:|--:|--:|--:|
+| Waiting for a sweep to start | 36 | 363 | 554 | 169 | 684 |
+| Half are heard | 418 | 605 | 1,035 | 1,512 | 849 |
+| 90% are heard | 193 | 206 | 309 | 571 | 319 |
+| 99% are heard | 510 | 667 | 683 | 707 | 450 |
+| The last receipt | 957 | 891 | 1,077 | 873 | 1,011 |
+| Verifying and signing | 36 | 88 | 116 | 53 | 111 |
+| The sweeper's thread until 90%: running, and waiting for a core | 42%, 13% | 59%, 21% | 67%, 25% | 60%, 30% | 67%, 23% |
+
+**The tail from 90% on is still 1.5 to 1.8 s at every load.** Load adds to the queue and to the first half, where the sweeper's thread is nearly always running or waiting to.
+
+### The roofline
+
+A fit to the runs of `0bdb17c7` gives **11 CPU-seconds for a sweep, 0.4 for each question in it, and 4 cores for the idle fleet.** All of that is shared by 32 cores here, and nearly half of it is the agents', which in a real fleet have a core each.
+
+| Limit | Figure | What follows |
+|---|---|---|
+| The links | 0.68 s for one round trip by satellite | With 20% lost each way, a try fails 36% of the time. Hearing all but 5 in 10,000 takes eight tries or copies. |
+| The machine, at 50 a minute | 11.4 CPU-s a question, and 4.8 of upkeep | 9 in all needs a sweep of under 4. Its datagrams alone are 2.9. |
+| The machine, at 2,000 a minute | 17 cores, and 11 more for a sweep a second | It fits only with about 90% of the cores busy throughout. |
+| The machine, for 200 at once | 91 CPU-s, or 2.9 s of every core | With the tail's 1.5 s, that leaves no slack in 5 s. |
+| The sweeper's thread | 0.6 of a core at 50 a minute, and 1.0 at 2,000, before its sockets had their own | About 0.5 CPU-s a sweep, most of it in the first 0.6 s. |
+
+`perf` found no hot spot. At 600 a minute, 53 to 59% of the agents' and relays' time was the kernel's, led by waking threads. No function of ours had over 7% of any role, except for taking receipts, which was 13% of the sweeper's thread in the sweep of 115.
