@@ -9,7 +9,7 @@ use crate::{Time, tuning::TUNING};
 
 /// Relays can hold witnesses back, but cannot shrink it below what a far fleet needs for a modest load,
 /// or below one witness for every so many hosts.
-const LEAST: usize = 900;
+const LEAST: usize = 600;
 const HOSTS_PER_WITNESS: usize = 50;
 
 /// A fleet whose receipts are prompt is trusted with this many before it has shown any rate.
