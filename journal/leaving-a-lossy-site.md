@@ -82,4 +82,4 @@ With only those threads at the lowest priority, 138 of 140 were verified, and th
 **Queriers could stay without a leader for good.** A call that timed out closed its connections, and the next had to open one within its own 0.6 or 1 s. Opening and calling take four round trips, so above about 250 ms each, no call ever finished. Three test fleets had no leader for 5 to 10 s on a crowded machine, and 140 ms of delay each way repeated it for a whole minute.
 A connection is now kept if it opens after its caller has given up, and the call has its own time after that. This fits [the restore that found no leader for 60 s](bugs/r3-tests-that-fail-by-chance.md), whose pre-votes timed out, but that test was not made to fail again.
 
-With a whole fleet of 12,000 on one core, the old build missed 75 of 75 with no fault, as `overloaded`. The role did move, seven times in four minutes, and as little as 6 s apart. The rule for poor answers can move it only once in two minutes. A sweeper now logs its fitness and its rival's when it hands over.
+**The rule for poor answers did not cause the misses on a starved machine.** With 9,000 agents and everything else on one core, 209 of 209 missed with no fault, nearly all of those shown as `overloaded`. A sweeper now logs why it hands over. It did so four times in three minutes: three times as deaf, and once for losing 9% of its pings against none. It never answered poorly, and four moves cannot explain every question.
