@@ -29,9 +29,9 @@ One wrong guess: that counting a witness's whole lateness, and not only what exc
 
 ## What landed
 
-- Queries ask for their witnesses in turn, oldest first, and monitors' before the rest. As many may be owed as the fleet has brought, at its best in the last 6 s, in a round trip and 0.2 s. That is never under 900, or 4,800 while receipts are prompt, or one for every 50 hosts. With 2,400 always, 11 of 27 deeply overloaded fleets gave a `suspect` answer. With 600, a fleet that was merely far had a question refused. With two round trips and 0.3 s, a sweep of 129 queries at 400,000 hosts let nearly all testify at once, and 120 were spoiled.
+- Queries ask for their witnesses in turn, oldest first, and monitors' before the rest. As many may be owed as the fleet has brought, at its best in the last 6 s, in a round trip and 0.2 s. That is never under 600, or 4,800 while receipts are prompt, or one for every 50 hosts. With 2,400 always, 11 of 27 deeply overloaded fleets gave a `suspect` answer. With 900, 7 did, so that test passes narrowly: more than 0.7 s of witnesses ahead of a sweep's receipts looks like a hidden fifth. With two round trips and 0.3 s, a sweep of 129 queries at 400,000 hosts let nearly all testify at once, and 120 were spoiled.
 - A query whose turn would come too late is refused. It has then cost two bits a host, and no signature. The next sweep carries as many as were served.
-- No sweep starts while a query awaits its turn.
+- No sweep starts while most queries of another await their turn. When any one held it back, a fleet that was merely far had a question refused.
 - A sweep takes every waiting question that fits, and not only an unbroken run of the oldest. It waits 20 ms for the rest of a volley, which would otherwise wait 0.75 s behind its own first question.
 - The next sweep starts once nine hosts in ten are heard, if the typical receipt was on time. Before, that held only for lone queries.
 - A sweep brings at most 44 million verdicts, which is 110 queries at 400,000 hosts. One of 115 verified them all, and one of 200 none: 172,000 hosts were still pending after 3.9 s.

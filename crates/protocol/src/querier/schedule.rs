@@ -103,7 +103,7 @@ impl Querier {
     pub(super) fn next_start(&self) -> Option<Time> {
         let idle_at = self.idle_sweep.or(self.recheck).map(|(due, _)| due);
         let wanted = self.queue.gathered_at(self.gathering).or(idle_at)?;
-        if self.sweeps.iter().any(OpenSweep::has_waiting) && !self.queue.has_urgent() {
+        if self.sweeps.iter().any(OpenSweep::is_backed_up) && !self.queue.has_urgent() {
             return None;
         }
         // A few late stores do not hold up a question that is most likely about others.

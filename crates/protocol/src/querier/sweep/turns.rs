@@ -47,8 +47,10 @@ impl OpenSweep {
         refused
     }
 
-    pub fn has_waiting(&self) -> bool {
-        self.queries.iter().any(OpenQuery::awaits_turn)
+    /// Whether most of its open queries await their turn, so that those of a further sweep would get none.
+    pub fn is_backed_up(&self) -> bool {
+        let open = self.queries.iter().filter(|it| !it.is_answered);
+        open.clone().filter(|it| it.awaits_turn()).count() * 2 > open.count()
     }
 
     /// The witnesses that may be on their way. A queue keeps delivering, so those of a query that gets none
