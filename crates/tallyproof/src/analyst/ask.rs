@@ -21,6 +21,7 @@ use super::terminal::{RED, harmless, paint, print_json, with_news};
 use super::{display, hits, late};
 use crate::arguments::{escaped, seconds};
 
+pub const INCOMPLETE: u8 = 4;
 pub const REFUSED: u8 = 5;
 const ONLY_A_FLOOR: u8 = 7;
 
@@ -281,7 +282,7 @@ pub fn exit_code(answer: &Answer) -> u8 {
         Status::Verified if answer.saved => 0,
         Status::Verified => 6,
         Status::Suspect => 3,
-        Status::Incomplete => 4,
+        Status::Incomplete => INCOMPLETE,
         Status::Refused => REFUSED,
     }
 }

@@ -27,6 +27,7 @@ impl OpenSweep {
         let next_elsewhere = others.iter().filter_map(waiting).min();
         let is_prompt = self.lag.of_most() < TUNING.short_patience;
         let window = limits.window.size(now, self.size().hosts, self.median_trip, is_prompt);
+        let is_hidden = self.has_waiting() && self.find_hiding(now, None).is_some();
         let mut refused = Vec::new();
         for index in 0..self.queries.len() {
             let is_next = next_elsewhere.is_none_or(|it| place(self, &self.queries[index]) <= it);
@@ -34,9 +35,12 @@ impl OpenSweep {
             if !query.awaits_turn() {
                 continue;
             }
-            if is_next && owed < window {
+            let is_last_chance =
+                query.request.deadline <= now + self.median_trip + TUNING.wary_patience;
+            // Relays can fill the window, and must not so get an answer refused that would show them hiding.
+            if is_next && owed < window || is_last_chance && is_hidden {
                 (query.turn_at, owed) = (Some(now), owed + needed);
-            } else if query.request.deadline <= now + self.median_trip + TUNING.wary_patience {
+            } else if is_last_chance {
                 query.is_answered = true;
                 refused.extend(query.request.callers.iter().map(|it| it.0));
             }
