@@ -140,7 +140,9 @@ fn a_system_package_is_judged_by_the_entries_for_its_hosts_own_release() {
         (("ubuntu", "22.04"), "dpkg", "openssh", "1:8.9p1-3ubuntu0.7", Some(true)),
         (("ubuntu", "22.04"), "dpkg", "openssh", "1:8.9p1-3ubuntu0.11", Some(false)),
         (("rhel", "9.4"), "rpm", "openssh", "8.7p1-38.el9", Some(true)),
-        (("rhel", "9.2"), "rpm", "openssh", "8.7p1-30.el9_2.4", Some(false)),
+        (("rhel", "9.2"), "rpm", "openssh", "8.7p1-30.el9_2.3", Some(true)),
+        (("rhel", "9.2"), "rpm", "openssh", "8.7p1-30.el9_2.4", None),
+        (("rhel", "9.2"), "rpm", "openssh", "8.7p1-38.el9_4.1", Some(false)),
         (("sles", "15"), "rpm", "bash", "2:4.4-8.1", Some(true)),
         (("debian", "12"), "dpkg", "zlib", "1:1.2.13.dfsg-1", Some(true)),
     ] {

@@ -61,7 +61,7 @@ pub struct FeedLists {
     pub remarks: Vec<String>,
     /// How it was read. Publish it with each list, and the next version is read in the same way.
     pub reading: Reading,
-    /// Every entry that the remarks count as left out, with its line, but for plain text.
+    /// Every entry that the remarks count as left out, with its line, but for plain text and withdrawn records.
     #[serde(skip)]
     pub left_out: Vec<String>,
     /// Whether it could be what a server says in place of its feed.

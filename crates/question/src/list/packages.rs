@@ -21,6 +21,9 @@ const NO_VERSION: Failure<'static> =
     Failure::Incomplete(b"it has a listed library whose files do not say which version it is");
 const NO_RELEASE: Failure<'static> =
     Failure::Incomplete(b"it has a listed package, and its os-release names no release");
+const OTHER_FIXES: Failure<'static> = Failure::Incomplete(
+    b"it has the listed fixes of its point release, which may not be for all that its release lacks",
+);
 /// Reading one entry takes these.
 const READING_STEPS: usize = 20;
 
@@ -230,7 +233,8 @@ impl List<'_> {
             Some(library) => [Origin::Any, Origin::Library(library)].contains(&it.origin),
             None => it.origin.covers(ecosystem),
         });
-        // A point release with long support has fixes of its own, which are numbered lower.
+        // A point release with long support has fixes of its own, which are numbered lower. But a list does
+        // not say which of its entries are about one flaw, so those do not clear a host of the others.
         let closeness = |it: &Affected| {
             if let Origin::System(own) = &it.origin {
                 own.matches('.').count() + usize::from(!own.ends_with('*'))
@@ -239,9 +243,14 @@ impl List<'_> {
             }
         };
         let closest = entries.iter().map(closeness).max().unwrap_or(0);
-        entries.retain(|it| [0, closest].contains(&closeness(it)));
+        let (own, broader): (Vec<_>, Vec<_>) =
+            entries.into_iter().partition(|it| [0, closest].contains(&closeness(it)));
         let version = member(package, "version");
-        if every(entries.iter().map(|it| it.has_version(version, meter).map(|it| !it)))? {
+        let is_clear_of = |entries: &[Affected]| {
+            every(entries.iter().map(|it| it.has_version(version, meter).map(|it| !it)))
+        };
+        if is_clear_of(&own)? {
+            is_clear_of(&broader)?.then_some(()).ok_or(OTHER_FIXES)?;
             return if lacks_release { Err(NO_RELEASE) } else { Ok(None) };
         }
         let words = ["name", "version", "path"].into_iter().filter_map(|it| text(package, it));

@@ -35,7 +35,8 @@ pub struct Advisory {
 
 #[derive(Subcommand)]
 enum Action {
-    /// Publish the files as one list, and ask which hosts are affected. It exits as `ask` does
+    /// Publish the files as one list, and ask which hosts are affected. It exits as `ask` does, but with 4
+    /// in place of 0 if a part of the files could not be checked
     Check(Check),
 }
 
@@ -64,28 +65,30 @@ struct Check {
 impl Advisory {
     pub fn run(self) -> Result<ExitCode> {
         let Action::Check(check) = self.action;
-        let entries = check.read()?;
+        let (entries, is_whole) = check.read()?;
         if check.dry_run {
             print(entries.iter().map(|it| harmless(it)))?;
             return Ok(ExitCode::SUCCESS);
         }
         let (client, name) = (self.connection.client()?, check.name());
-        match check.publish(&client, &name, entries) {
-            Ok(()) => check.asking.check(&client, &name, None),
-            Err(error) => ask::refuse(&error, check.asking.json),
+        if let Err(error) = check.publish(&client, &name, entries) {
+            return ask::refuse(&error, check.asking.json);
         }
+        let code = check.asking.check(&client, &name, None)?;
+        Ok(if code == ExitCode::SUCCESS && !is_whole { ask::INCOMPLETE.into() } else { code })
     }
 }
 
 impl Check {
-    fn read(&self) -> Result<Vec<String>> {
+    /// The entries, and whether nothing was left out.
+    fn read(&self) -> Result<(Vec<String>, bool)> {
         let kind = Some(ListKind::Packages);
         let wanted = Wanted { kind, skip_damaged: self.skip_damaged, ..Wanted::default() };
-        let mut all = BTreeSet::new();
+        let (mut all, mut is_whole) = (BTreeSet::new(), true);
         for file in &self.files {
-            for entry in
-                lists::read_feed(file, &wanted)?.lists.into_iter().flat_map(|it| it.entries)
-            {
+            let feed = lists::read_feed(file, &wanted)?;
+            is_whole &= feed.left_out.is_empty();
+            for entry in feed.lists.into_iter().flat_map(|it| it.entries) {
                 let mut entry =
                     Affected::parse(&entry).context("an entry must be in its usual form")?;
                 if let (Origin::Any, Some(origin)) = (&entry.origin, &self.ecosystem) {
@@ -94,7 +97,7 @@ impl Check {
                 all.insert(entry.to_string());
             }
         }
-        Ok(all.into_iter().collect())
+        Ok((all.into_iter().collect(), is_whole))
     }
 
     fn name(&self) -> String {

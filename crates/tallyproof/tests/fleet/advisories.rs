@@ -56,3 +56,20 @@ fn an_advisory_finds_a_library_with_its_path_and_a_host_with_a_gap_never_says_no
     install(&rig, "h0", "1.3.0");
     eventually("h0 is mended", || rig.ask(QUESTION).1["complement"] == 2);
 }
+
+#[test]
+fn a_check_that_leaves_out_a_part_of_its_advisory_does_not_exit_as_a_clean_no() {
+    let rig = Rig::start(3, 1, 1);
+    let code = |ecosystem: &str, withdrawn: Option<&str>| {
+        let affected = |ecosystem| json!([{"package": {"ecosystem": ecosystem, "name": "left-pad"}, "versions": ["1.0.0"]}]);
+        let records = json!([
+            {"id": "X-1", "affected": affected("npm")},
+            {"id": "X-2", "affected": affected(ecosystem), "withdrawn": withdrawn},
+        ]);
+        fs::write(rig.path("flaw.json"), records.to_string()).unwrap();
+        rig.command(&["advisory", "check", "flaw.json"]).output().unwrap().status.code()
+    };
+    eventually("the whole advisory is checked", || code("npm", None) == Some(0));
+    eventually("a withdrawn record is no gap", || code("NuGet", Some("2030-01-01")) == Some(0));
+    assert_eq!(code("NuGet", None), Some(4));
+}

@@ -54,7 +54,7 @@ pub fn read(text: &str, skip_damaged: bool) -> Result<FeedLists> {
         let more = all.len().checked_sub(MAX_NAMED).filter(|it| *it > 0);
         let more = more.map(|it| format!(" and {it} more")).unwrap_or_default();
         remarks.push(format!("Not checked, since {why}: {named}{more}."));
-        left_out.extend(all);
+        left_out.extend(all.into_iter().filter(|_| why != osv::WITHDRAWN));
     }
     ensure!(
         !entries.is_empty(),

@@ -12,6 +12,7 @@ use tallyproof_question::{Scheme, compare_versions};
 use super::super::json;
 use super::{Advisory, origins};
 
+pub const WITHDRAWN: &str = "they are withdrawn";
 const DAMAGED: &str = "this is no whole OSV record";
 
 #[derive(Deserialize)]
@@ -79,7 +80,7 @@ pub fn records(text: &str) -> Result<Vec<Record>> {
 pub fn read(record: Record, skip_damaged: bool, advisory: &mut Advisory) -> Result<()> {
     let (id, items) = (record.id, record.affected.unwrap_or_default());
     if record.withdrawn.is_some() {
-        advisory.leave_out("they are withdrawn", &id);
+        advisory.leave_out(WITHDRAWN, &id);
         return Ok(());
     }
     if items.is_empty() || items.iter().any(|it| it.package.is_none()) {
