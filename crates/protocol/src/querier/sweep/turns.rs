@@ -27,7 +27,8 @@ impl OpenSweep {
         let next_elsewhere = others.iter().filter_map(waiting).min();
         let is_prompt = self.lag.of_most() < TUNING.short_patience;
         let window = limits.window.size(now, self.size().hosts, self.median_trip, is_prompt);
-        let is_hidden = self.has_waiting() && self.find_hiding(now, None).is_some();
+        let has_waiting = self.queries.iter().any(OpenQuery::awaits_turn);
+        let is_hidden = has_waiting && self.find_hiding(now, None).is_some();
         let mut refused = Vec::new();
         for index in 0..self.queries.len() {
             let is_next = next_elsewhere.is_none_or(|it| place(self, &self.queries[index]) <= it);
