@@ -59,15 +59,18 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 |---|---|---|
 | [flows](flows.md) | A flow for each store with one primary relay, over three relays at once | On the uneven fleet, 900 of 900 verified against 0 of 60, with a p99 of 3.0 s. The uniform fleet is slower than it was. |
 | [where-the-time-goes](where-the-time-goes.md) | The merged timing core, at 400,000 hosts | A median of 2.5 to 2.8 s, against 2.8 to 3.1. At 600 a minute, 896 of 900 verified against 660. |
+| [incident-load](incident-load.md) | Judging every change by an incident's load, at 400,000 hosts | At 2,000 a minute, 268 of 400 were verified against 87. Volleys are still mostly refused. |
 | [witnesses-in-turn](witnesses-in-turn.md) | A window on witnesses that follows their rate, over never refusing after a sweep has begun | It was the only one of five designs to pass the tests of both overloaded and stalled fleets. |
-| [pages](pages.md) | A fountain code for a sweep's text, over copies or repeats | Of 20 long questions at once, 18 were verified against 0 or 1. Large stores on narrow lines then leave hosts unheard. |
+| [pages](pages.md) | A fountain code for a sweep's text, over copies or repeats | Of 20 long questions at once, 18 were verified in the best run and none in others, against 0 or 1 before. Large stores on narrow lines then leave hosts unheard. |
 | [lookups](lookups.md) | Asking a few hosts directly, over a place in a sweep | At 400,000 hosts under an incident's load, a median of 0.37 s against 2.6 s. Only the slower run had monitors. |
-| [closing-a-part](closing-a-part.md) | A fixed time after each part's bulk, over counting from its last news | Simulated sweeps closed 0.1 to 0.3 s sooner on one seed, and no sooner on another. The rest of the wait is the patience that is promised. |
+| [closing-a-part](closing-a-part.md) | A fixed time after each part's bulk, over counting from its last news | Simulated sweeps closed up to 0.3 s sooner. At full size the median did not move. The rest of the wait is the patience that is promised. |
 | [cost-of-a-query](cost-of-a-query.md) | Leaving witnesses to the primary, and visiting a flow only for news | In the simulator, 8,866 reports reached the sweeper, against 13,998. |
 | [cost-of-an-answer](cost-of-an-answer.md) | One ranking of the fleet, and an index of names | Concluding an answer of 40 matches takes 12.8 ms, against 41.7. |
+| [fixed-costs](fixed-costs.md) | Fewer knocks, relays that rest among many replies, and a lab that wakes its nodes less | A lone question fell from 19.7 CPU-seconds to 16 or 17, much of that from the lab's own waste. The target of 9 was missed. |
 | [local-trouble](local-trouble.md) | Holding sweeps back from a stalled machine, and waiting for it | On virtual time, a stall of 2 s cost 49 answers of 90, and now none. |
 | [healing](healing.md) | Skipping a dead hop, over promoting or removing relays | With the top relays dead, no answer had a count for 285 s, until an operator removed them. |
 | [drills-at-full-size](drills-at-full-size.md) | What each fault costs among 400,000 hosts | No answer was wrong, but every fault missed its target. |
+| [leaving-a-lossy-site](leaving-a-lossy-site.md) | Counting exchanges that later ones overtake, over timing them | A lossy site cost 6 of 64 questions, against 186 of 197. Only a rolling restart meets its target. |
 | [farewells](farewells.md) | A notice of switching off in one datagram | 120,000 were saved in 1.6 s, against 40 s. |
 | [audit-of-the-merge](audit-of-the-merge.md) | The audit, with a sweeper, healing, exact groups and hunts | Nothing lost, and no wrong verdict. Ten rows broke. |
 | [extensions](extensions.md) | A version for each kind of link, and a number for each new field | In one upgrade, answers were verified again after 4.5 s, with agents of 0.2.1. |
@@ -238,3 +241,4 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [second-reading-of-the-rules](second-reading-of-the-rules.md) | Another reader of every test that the rules of proof changed | Eight were too loose, and one hid a regression. |
 | Tests that the merge changed: [closing](merge-tests-of-the-closing-rule.md), [direct path](merge-tests-of-the-direct-path.md), [formats and groups](merge-tests-of-formats-and-groups.md), [relays and takeover](merge-tests-of-relays-and-takeover.md), [service](merge-tests-of-the-service.md), [lab](merge-tests-of-the-lab.md) | Each old test beside its successor | They list what changed, and why. |
 | [second-reading-of-the-merge](second-reading-of-the-merge.md) | Other models read those changes | Ten kinds had become weaker, and were mended. One loss has no successor. |
+| [second-reading-of-wide-sweeps](second-reading-of-wide-sweeps.md) | Another model read pages, lookups, turns and libraries, and their changed tests | Three faults, all mended. Three replaced tests are less strict. |
