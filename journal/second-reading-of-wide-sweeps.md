@@ -21,13 +21,13 @@ Nothing was found in scopes by name, a lookup's handling of runs, the mark, the 
 
 ## Agents of `fd6e1ac4`
 
-No test runs an earlier release's programs. `scripts/test-mixed-fleet` mixes Linux and Windows, and the tests of releases open stored data. So this was run once by hand, on the network of `tests/real-fleet.sh`: 3 queriers, 6 relays and 21 agents, on two LANs at 20% loss. The old agents were built from `fd6e1ac4`.
+No test runs an earlier release's programs. `scripts/test-mixed-fleet` mixes Linux and Windows, and the tests of releases open stored data. So this was run twice by hand, on the network of `tests/real-fleet.sh`: 3 queriers, 6 relays and 21 agents, on two LANs at 20% loss. The old agents were built from `fd6e1ac4`.
 
 | Old agents | Asked | Result |
 |--:|---|---|
 | 14 | Ten questions in turn, 100 short ones at once, and 8 of nine hashes at once | All verified and exact, with no host failed or unheard |
 | 14 | A lookup of an old host, and of a new one | Both verified, with no relay |
-| 1, frozen until the volley | 20 of nine hashes, twice | 39 of 40 listed it as failed, with `agents_too_old`, and had the true count in their interval. The other was exact. No relay was named |
+| 1, frozen until the volley | 20 of nine hashes, twice a run | 77 of 80 listed it as failed, with `agents_too_old`, and had the true count in their interval. The others were exact. No relay was named |
 | 1 | 6 more after each volley | All exact |
 
 ## Tests that changed
