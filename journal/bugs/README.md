@@ -414,7 +414,7 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 |  | [A place in a list with a gap was answered](r3-new-place-in-a-list-with-a-gap.md) | fixed | `what_a_further_item_could_change_fails` |
 |  | [Two hosts in a list with bullets became a range](r3-new-bullets-become-a-range.md) | fixed | `a_bullet_on_the_next_line_makes_no_range` |
 |  | [A short list of text was refused as a server's message](r3-new-sentences-pass-for-a-message.md) | fixed | `a_list_of_text_may_be_of_sentences` |
-|  | [Pulses hand the lead to a querier that hears less, or that keeps pausing](r3-new-pulses-move-the-lead-for-the-worse.md) | fixed | `the_winner_of_a_trial_is_the_fittest_for_minutes_unless_it_gives_way`, `a_querier_that_keeps_pausing_is_not_handed_the_lead_until_that_has_stopped` |
+|  | [Pulses hand the lead to a querier that hears less, or that keeps pausing](r3-new-pulses-move-the-lead-for-the-worse.md) | fixed | `the_winner_of_a_trial_is_the_fittest_for_minutes_unless_it_gives_way`, `queriers_that_keep_pausing_or_are_briefly_cut_off_make_none_poorly_linked` |
 |  | [A top relay that is behind with its work is named as a dropper](r3-new-a-top-relay-that-is-behind-is-named.md) | fixed | `a_top_relay_that_is_behind_with_its_work_is_not_named_until_it_dies` |
 |  | [Trials go to the same two queriers](r3-new-trials-go-to-the-same-two.md) | fixed | `every_querier_gets_a_trial_although_the_nearest_always_offer_first` |
 |  | [Rolled-back queriers verify answers though no keepsake has vouched for them](r3-new-nobody-vouched-for-a-rollback.md) | fixed | `a_rolling_restart_does_not_vouch_for_disks_that_were_rolled_back`, `nor_does_a_keeper_that_has_lost_its_keepsake_but_an_admin_can` |

@@ -39,7 +39,7 @@ Each of the first two passed 100 times of 100 on three cores that 12 fleets kept
 ## With the tests side by side
 
 - `moving_a_match_that_has_not_said_no_is_no_recovery` failed once. A monitor's second check came 0.3 s after its first, and the test killed a host in it, between its receipt and its witness. Every later check was rightly `suspect`. The scene now waits for the second check.
-- `a_backup_may_be_restored_on_several_queriers` failed once, beside other builds: for 60 s after the restored queriers started, fewer than three were ready. **It is not traced,** and may be a fault. It did not recur in over 360 runs, of which one failed earlier, in taking the backup, with 16 at once on two cores. It passed 191 more under stress. Once, with syncs of 150 ms on starved cores, a new fleet had no leader for 60 s, and in such runs pre-votes timed out, apparently in `kinship::check`.
+- `a_backup_may_be_restored_on_several_queriers` failed once, beside other builds: for 60 s after the restored queriers started, fewer than three were ready. **It is not traced,** and may be a fault. It did not recur in over 360 runs, of which one failed earlier, in taking the backup, with 16 at once on two cores. It passed 191 more under stress. Once, with syncs of 150 ms on starved cores, a new fleet had no leader for 60 s, and in such runs pre-votes timed out, apparently in `kinship::check`. [A fault that fits this](../leaving-a-lossy-site.md#a-starved-machine) has since been mended.
 - At loads of 350 and 850, from builds beside them, 2 and 24 tests of the lab failed. Two of the 24 also showed something real about [a querier with no majority](../no-majority.md). All pass on quieter cores.
 - `a_share_that_hangs_is_a_gap_and_hides_no_other_file` failed once, on four cores that builds shared: its scan by path did not say that it could not read the share, and the test did not print what it said. With four copies beside 30 busy loops on three cores, three failed the same assertion, and the fourth was stopped. There the scan by hash, which runs at the lowest priority, said that it ran out of time, which is a gap too. That is the likely cause, though the scan by path has not been seen to do it. By reading, `clean` needs the share to have answered, and the stopped `bindfs` has only one thread. The test now prints the verdicts.
 - `a_querier_syncs_the_name_of_every_directory_and_blob_file_of_its_ledger` failed once on a line of `strace` that names no path. By reading, that was a call's `resumed` half, or a line that was still being written. It now passes over both.
