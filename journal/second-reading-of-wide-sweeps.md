@@ -36,7 +36,7 @@ No test of faults had its limits, timing or seed changed.
 
 | Test | Change | As strict? |
 |---|---|---|
-| Ledger: `only_loss_on_a_link_that_the_majority_needs_moves_the_lead` | Replaced by `…_makes_a_querier_poorly_linked`, with the same three cases on five instances | Nearly. It loses one exchange in three, where it lost one in five, and counts the poorly linked without naming them |
+| Ledger: `only_loss_on_a_link_that_the_majority_needs_moves_the_lead` | Replaced by `…_makes_a_querier_poorly_linked`, with the same three cases on five instances | Yes, since it was tightened. At first it lost one exchange in three, and not one in five, and did not name the querier |
 | Ledger: `a_querier_that_keeps_pausing_is_not_handed_the_lead_until_that_has_stopped` | Replaced by `queriers_that_keep_pausing_or_are_briefly_cut_off_make_none_poorly_linked` | **No.** Pauses alone now move no lead. But if the leader's links are lossy, a querier that keeps pausing may be elected. That costs time, and no data |
 | Ledger: `the_lead_goes_to_no_querier_that_is_lossy_too_or_stopping` | Replaced by `no_querier_is_poorly_linked_if_the_others_are_lossy_too_or_stopping` | **Not quite.** The unsettled case went with the row above. It shows that nobody is deposed, and not who is elected |
 | Ledger: `the_lead_leaves_a_data_centre_that_loses_packets` | One more assertion | Stricter |

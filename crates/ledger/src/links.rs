@@ -274,8 +274,14 @@ mod tests {
 
     #[test]
     fn only_loss_on_a_link_that_the_majority_needs_makes_a_querier_poorly_linked() {
-        assert_eq!(poorly_linked(|_| true, losing(|[low, high]| low == 1 && high >= 3)).len(), 1);
-        assert_eq!(poorly_linked(|_| true, losing(|[low, high]| low == 1 && high >= 4)), []);
+        let lossy_from = |first| {
+            move |[low, high]: [NodeId; 2], ms: u64| {
+                let is_lost = low == 1 && high >= first && ms >= 5000 && ms.is_multiple_of(500);
+                if is_lost { 320 } else { 60 }
+            }
+        };
+        assert!(matches!(poorly_linked(|_| true, lossy_from(3))[..], [(1, _)]));
+        assert_eq!(poorly_linked(|_| true, lossy_from(4)), []);
         assert_eq!(
             poorly_linked(|_| true, |[low, _], ms| if low == 1 && ms > 5000 { 500 } else { 0 }),
             []
