@@ -50,6 +50,11 @@ The last column ran from 0.8 to 10.6 over four such runs, so it shows no steady 
 With 48,000 agents on four shared cores, the median was 2.32 s before that correction and 2.08 s after it, in one run each.
 The simulator misled us because its bulks come about 0.3 s sooner, with a shorter tail. On real sockets a hundredth of the near parts took over 0.95 s, and their slow hosts came half a second after that. Those hosts are running, so no rule for dead ones shortens the wait for them.
 
+### Two faults that seeded tests then showed
+
+- A part that had never been timed took its first sample for its trip, and then got the fleet's lateness on top, which that sample already held. A small fleet's first answers came 0.5 s later. It now counts once. Uniform seed 10204678 fails on 3 draws of 80, and did on 27, but only because its last question had moved into a longer run of bursts. A lone route's witnesses are still first repeated a whole trip later, however little time is left.
+- Four sweeps queued on the DSL link of a store of 3,000, in one term of 32. The replies that came were 0.9 s late and the rest never came, so the fleet did not count as crowded, and two answers were `suspect`. An answer that is spoiled while late replies still come now shows a lag too, and is refused.
+
 ## What is left, and why
 
 **The wait is now the patience that we promise, on top of the latest bulk.** A host that is 0.7 s late for the first time must be heard even if it loses a try, which is 0.98 s. A count of up to five gives 1.5 s. Until then such a host has sent the same bytes as a dead one, and about five die between two sweeps.

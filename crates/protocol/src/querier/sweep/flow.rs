@@ -59,6 +59,8 @@ pub struct Flow {
     returned: usize,
     /// The time to its median host in this sweep.
     pub sample: Option<Duration>,
+    /// Its usual trip as the sweep began. A part that had never been timed then takes its sample for that.
+    planned_trip: Duration,
     /// Replies travel while the querier is frozen, so they then seem quicker than they were.
     least_sample: Duration,
     /// When the bulk of its hosts came, or is due. A host's lateness counts from here.
@@ -90,6 +92,7 @@ impl Flow {
             heard: 0,
             returned: 0,
             sample: None,
+            planned_trip: outlook.trip,
             least_sample: Duration::ZERO,
             bulk_at: due_at,
             news_at: due_at,
@@ -201,6 +204,11 @@ impl Flow {
 
     pub fn due_at(&self) -> Time {
         self.outlook.asked_at + self.outlook.trip
+    }
+
+    /// When it is due in a fleet that is late by `lag`. A trip that this sweep has timed has that in it.
+    pub fn due_behind(&self, lag: Duration) -> Time {
+        self.due_at().max(self.outlook.asked_at + self.planned_trip.min(self.outlook.trip) + lag)
     }
 
     /// Whether what the other relays bring could be here by now.

@@ -44,7 +44,7 @@ impl UsualWait {
         // Half of the time that is left stays for the witnesses.
         let last_moment =
             terms.last_moment + self.lag.min((terms.deadline - terms.last_moment) / 2);
-        let quiet_since = flow.news_at.max(flow.due_at() + self.lag);
+        let quiet_since = flow.news_at.max(flow.due_behind(self.lag));
         let silent_for = |it: Duration| {
             (quiet_since + it).min(last_moment.max(flow.due_at() + it.min(LONGEST_OUTAGE)))
         };
@@ -182,6 +182,14 @@ mod tests {
     fn a_silent_part_gets_all_its_time_on_top_of_the_whole_fleets_lateness() {
         let flow = flow(Seats::default());
         assert_eq!(waits_in_a_late_fleet(&flow, Duration::from_millis(900)), at(2500));
+    }
+
+    #[test]
+    fn lateness_does_not_count_twice_for_a_part_that_it_has_timed() {
+        let (mut flow, lag) = (flow(Seats::default()), Duration::from_millis(700));
+        flow.hear(at(900), seats(0..60));
+        flow.outlook.trip = TRIP + lag;
+        assert_eq!(waits_in_a_late_fleet(&flow, lag), at(2300));
     }
 
     #[test]
