@@ -196,7 +196,7 @@ mod tests {
     // Known bug (degraded): journal/bugs/new-the-last-hosts-of-large-and-far-stores.md
     #[should_panic(expected = "is in reach over links that lose nothing, and is unheard")]
     fn a_large_store_is_heard_in_full_while_its_own_hosts_flood_its_uplink() {
-        assert_kept(FleetProfile::Uneven, 10_100_181);
+        assert_eq!(draws(FleetProfile::Uneven, 10_100_181).take(6).flatten().next(), None);
     }
 
     /// One relay is left to ask the 85 hosts of their store.

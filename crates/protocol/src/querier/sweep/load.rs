@@ -228,8 +228,10 @@ impl OpenSweep {
             true => (now - self.started_at).min(TUNING.sweep_lifetime),
             false => self.lag.of_replies(self.tolerated),
         };
+        // Only replies that came show a lag. Those that an answer lacked, behind late ones, are later still.
+        let is_lagging = lag >= TUNING.lag || (self.was_too_late && self.is_catching_up(now));
         // A query that has the fleet to itself is no load that could be shed.
-        let stage = match (lag >= TUNING.lag && self.company > 1, self.was_too_late) {
+        let stage = match (is_lagging && self.company > 1, self.was_too_late) {
             _ if lag < TUNING.wary_patience || self.lacks_resting_hosts() || self.is_cut_short => {
                 return;
             }
