@@ -20,6 +20,54 @@ Most questions of the mix are lookups, so its median says little. Read the line 
 
 One machine with 32 cores (AMD EPYC) played 400,000 uneven agents, 3,000 relays and five queriers. The newer `bench` asked and judged every fleet, those of `fd6e1ac4` too. A miss counts as 5 s, and **no answer was wrong** in any run that was judged to its end.
 
+## Where it ended
+
+`27c12b83` ran in turn with `fd6e1ac4` on the fresh seeds 92001 to 92003, both built with `CARGO_PROFILE_RELEASE_LTO=false`. Cells give the runs in order. The host withheld 0.6 of a core in the second new run, and next to nothing in the others.
+
+    SEED=92002 BENCH='--monitors 0' scripts/load-table 50:15 600:12 incident:30 at-once:10 2000:10
+
+**No target was met in full.** The rows are short, so a p99 is at or near the slowest answer, and none can show 99.9%. Figures marked * are from the one earlier run of `fd6e1ac4` below, and were not taken in turn.
+
+| Load | Target | `fd6e1ac4` | Now |
+|---|---|---|---|
+| An incident for 90 s: verified, p99 | 99.9%, 3.0 s, for ten minutes | 256/560 in 45 s* | 1,135/1,140, 4.07 s |
+| ...steady, and their median | | 52/90, 3.91* | 175/180, 2.97 |
+| ...long | | 0/20* | 60/60, 3.99 |
+| ...one host | | 204/450* | 900/900, 0.21, p99 1.29 |
+| ...monitors on time | 99% | 109/500, with 200 allowed* | 500/500. They were under three minutes old, so this shows only that each had a verified check. |
+| The same for 30 s, with no monitors | | | 379/380 and 378/380, p99 4.08 and 4.07 |
+| 50 a minute, 12 questions, all verified: median | 1.75 s | 2.85, 2.80, 2.67 | 2.20, 2.18, 2.28 |
+| ...slowest | p99 2.5 s | 3.80, 3.49, 3.54 | 3.32, 2.77, 2.90 |
+| ...CPU-seconds a question | 9 | 18.8, 19.8, 21.5 | 15.8, 17.5, 15.9, partly from the cheaper lab |
+| 600 a minute: verified of 120 | 99.9% | 120, 94, 99 | 120, 119, 120 |
+| ...median | 2.2 s | 3.39, 3.59, 3.51 | 3.33, 3.15, 3.09 |
+| ...p99 | 2.8 s | 4.05, a miss, a miss | 4.08, 4.03, 3.98 |
+| 2,000 a minute, on two seeds | 99% | 22%* | 71%, 64% |
+| 200 at once: verified | All | 19* | 108, 76, 106 |
+
+The longer runs below had medians of 2.46 to 2.57 s at 50 a minute, on another seed and earlier commits. So take 2.2 as the good end.
+
+**Under load, too many running hosts go unheard.** The promise is at most 1 in 10,000, and 5 on the worst class of link. The answers list those hosts, so they are not wrong. Each cell gives both figures for each run.
+
+| Load | `fd6e1ac4` | Now |
+|---|---|---|
+| 50 a minute | 0.01 and 0.5; 0.02 and 1.0; 0 and 0 | 0 and 0; 0.03 and 0.1; 0.01 and 0.9 |
+| 600 a minute | 0.55 and 4.0; 0.01 and 0; 0.04 and 0.1 | 0.22 and **15.5**; 0.10 and 0.4; 0.03 and 1.0 |
+| An incident | 0.25 and 0.7*, of the answers that it gave | **3.11 and 43; 1.24 and 6.2; 1.23 and 5.4** |
+| 2,000 a minute | 0.12 and 1.0* | **4.14 and 21**; 0.64 and **5.3** |
+| 200 at once | 0.26 and 0.6* | 0.56 and **33; 4.14 and 30; 1.59 and 7.2** |
+
+The likely cause is that a wide sweep closes at its deadline, 4 s, with hosts still to come. Earlier logs of a volley's sweep showed 143 and 190 hosts pending at the close. `fd6e1ac4` refused such questions.
+
+| Missed | The bottleneck |
+|---|---|
+| The waits at 50 and 600 a minute | The tail from 90% to the last receipt takes 1.5 s or more. At 600 the queue adds 0.4 s. |
+| The incident's p99 | A volley's sweep takes 4 s, and the long questions are 5% of all. |
+| 2,000 a minute, and 200 at once | A sweep carries at most 110 questions, and a second cannot follow within 5 s. On this machine the work would fill nearly every core. |
+| CPU | One sweep costs 11 CPU-seconds, about half of it in the kernel. |
+
+[Where the time goes](where-the-time-goes.md#the-roofline) has the roofline. Not measured on this commit: an incident of ten minutes, loss in bursts, ten times the best rate, small stores, and a million hosts.
+
 ## The way there
 
 One run each, of 10 to 45 s a row, built with `CARGO_PROFILE_RELEASE_LTO=false`. The seed was 91002, except for the first two incidents (91001). A run took about ten minutes, so each line has several changes, and only the other entries time them alone, on smaller fleets.
