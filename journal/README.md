@@ -60,7 +60,7 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [flows](flows.md) | A flow for each store with one primary relay, over three relays at once | On the uneven fleet, 900 of 900 verified against 0 of 60, with a p99 of 3.0 s. The uniform fleet is slower than it was. |
 | [where-the-time-goes](where-the-time-goes.md) | The merged timing core, at 400,000 hosts | A median of 2.5 to 2.8 s, against 2.8 to 3.1. At 600 a minute, 896 of 900 verified against 660. |
 | [a-million-hosts](a-million-hosts.md) | A million hosts, on 25 to 41 machines | A quarter of 120 questions a minute were verified. The sweeper's thread is full. |
-| [incident-load](incident-load.md) | Judging every change by an incident's load, at 400,000 hosts | At 2,000 a minute, 268 of 400 were verified against 87. Volleys are still mostly refused. |
+| [incident-load](incident-load.md) | Judging every change by an incident's load, at 400,000 hosts | 99.6% of an incident's questions were verified, against 46%. The p99 is 4.1 s, and no target was met in full. |
 | [witnesses-in-turn](witnesses-in-turn.md) | A window on witnesses that follows their rate, over never refusing after a sweep has begun | It was the only one of five designs to pass the tests of both overloaded and stalled fleets. |
 | [pages](pages.md) | A fountain code for a sweep's text, over copies or repeats | Of 20 long questions at once, 18 were verified in the best run and none in others, against 0 or 1 before. Large stores on narrow lines then leave hosts unheard. |
 | [lookups](lookups.md) | Asking a few hosts directly, over a place in a sweep | At 400,000 hosts under an incident's load, a median of 0.37 s against 2.6 s. Only the slower run had monitors. |

@@ -46,3 +46,7 @@ One wrong guess: that counting a witness's whole lateness, and not only what exc
 A group is as large as its monitors' periods need, from 12 up to half of a sweep. It still goes first, and rests for as long as it took, so it takes half of one sweep in about seven. Putting monitors behind analysts was not built: those that overload refused would be recorded as checks that failed, and the same ones each time.
 
 New monitors conflicted because each replaced one row, which kept racing requests within the limit. Each now takes one of the first free numbered rows, as many as places are left. Rows that only count were tried on paper: a request with an old view can then take one more than the limit.
+
+## What gathering broke
+
+Questions that are gathered share a query, and so end in the same instant. Three whose `timeout_ms` had run out were then sent on to the next querier by their clients, in step, and held every place for three rounds. The test of a burst that fills every querier failed in a third of its runs. A client no longer takes `out_of_time` to another querier, where the timeout would be as short.

@@ -167,7 +167,7 @@ fn default_session_s() -> u32 {
 }
 
 pub(crate) fn default_max_in_flight() -> usize {
-    1024
+    512
 }
 
 /// Four days: from Friday evening to Tuesday morning, when Monday is a holiday.

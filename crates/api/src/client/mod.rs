@@ -434,9 +434,14 @@ impl Client {
 }
 
 impl Reply {
-    /// Whether no other querier could do better.
+    /// Whether no other querier could do better. A question's own timeout is as short at every one.
     fn is_final(&self) -> bool {
-        !matches!(self.status, 502..=504) && !self.is_out_of_date
+        let had_no_time = || {
+            self.json::<serde_json::Value>().is_ok_and(|it| {
+                it["code"] == serde_json::json!(crate::refusal::RefusalCode::OutOfTime)
+            })
+        };
+        (!matches!(self.status, 502..=504) || had_no_time()) && !self.is_out_of_date
     }
 
     pub fn json<T: DeserializeOwned>(&self) -> Result<T> {
