@@ -30,6 +30,7 @@ pub use self::config::ClientConfig;
 pub use self::events::Progress;
 use crate::OUT_OF_DATE_HEADER;
 use crate::explain::OUT_OF_DATE;
+use crate::refusal::RefusalCode;
 use crate::restore::{NOT_KEPT, NOT_KEPT_HEADER};
 use crate::signed_request::{ENCRYPTED, RequestHead, RequestSignature, SIGNATURE_HEADER};
 
@@ -330,6 +331,8 @@ impl Client {
                     self.prefer(querier);
                     return Ok(reply);
                 }
+                // A question's own timeout is as short at every querier.
+                Ok(reply) if path == QUERIES && reply.is_out_of_time() => return Ok(reply),
                 latest if worth(&latest) >= worth(&outcome) => outcome = latest,
                 _ => {}
             }
@@ -434,14 +437,14 @@ impl Client {
 }
 
 impl Reply {
-    /// Whether no other querier could do better. A question's own timeout is as short at every one.
+    fn is_out_of_time(&self) -> bool {
+        let code = serde_json::json!(RefusalCode::OutOfTime);
+        self.json::<serde_json::Value>().is_ok_and(|it| it["code"] == code)
+    }
+
+    /// Whether no other querier could do better.
     fn is_final(&self) -> bool {
-        let had_no_time = || {
-            self.json::<serde_json::Value>().is_ok_and(|it| {
-                it["code"] == serde_json::json!(crate::refusal::RefusalCode::OutOfTime)
-            })
-        };
-        (!matches!(self.status, 502..=504) || had_no_time()) && !self.is_out_of_date
+        !matches!(self.status, 502..=504) && !self.is_out_of_date
     }
 
     pub fn json<T: DeserializeOwned>(&self) -> Result<T> {
