@@ -54,3 +54,5 @@ No test of faults had its limits, timing or seed changed.
 | `a_version_that_is_compared_as_text_gets_a_fix_that_orders_it_properly` | Its made-up fact has another name | Yes |
 | `a_system_package_is_judged_by_the_entries_for_its_hosts_own_release` | For the second fault above, one no became a failure, and two cases were added | Stricter |
 | Succession, takeover, coverage, questions, attacks, monitors' groups and fuzzing | New fields, types and messages | Yes |
+
+One test changed after this reading. `what_queriers_forget_in_a_resumption_that_nothing_shows_stays_on_the_other_disks` failed in about one run of ten. It reads a change at querier 3, which may not yet have applied it when the leader stops, and then never has a leader again. Querier 3 now syncs first, in that test alone.
