@@ -18,7 +18,7 @@ Most questions of the mix are lookups, so its median says little. Read the line 
 
 ## How it was measured
 
-One machine with 32 cores (AMD EPYC) played 400,000 uneven agents, 3,000 relays and five queriers. The newer `bench` asked and judged every fleet, those of `fd6e1ac4` too. A miss counts as 5 s, and **no answer was wrong** in any run that was judged to its end.
+One machine with 32 cores (AMD EPYC) played 400,000 uneven agents, 3,000 relays and five queriers. The newer `bench` asked and judged every fleet, those of `fd6e1ac4` too. A miss counts as 5 s, and the judge rejected no answer, except for four in [the last run](#one-more-run).
 
 ## Where it ended
 
@@ -67,6 +67,20 @@ The likely cause is that a wide sweep closes at its deadline, 4 s, with hosts st
 | CPU | One sweep costs 11 CPU-seconds, about half of it in the kernel. |
 
 [Where the time goes](where-the-time-goes.md#the-roofline) has the roofline. Not measured on this commit: an incident of ten minutes, loss in bursts, ten times the best rate, small stores, and a million hosts.
+
+### One more run
+
+`da5d06da`, on seed 92004, by itself. It is worse than the table above, and its monitors were in their steady state.
+
+| Load | Verified | Unheard in 10,000, and on the worst class |
+|---|---|---|
+| An incident for 75 s, with 167 monitors due every minute | 908/960: steady 136/150, long 24/60, one host 748/750. 151 monitors were on time. | 1.59, 25 |
+| 13,000 a minute for 6 s | 77/1,300, which is about 60% of the best rate | 2.62, 144 |
+| Loss in bursts of 200 ms, at 600 a minute | 88/150, median 4.10 s | 1.21 |
+| 20,000 small stores, at 50 a minute | 15/16, median 3.39 s | 0.04, 2.2 |
+
+**The judge rejected 4 answers in the row of bursts.** Only the first reason was kept: it listed `s0012-camera-11`, "which did not match or was not running". That is very likely the lab's fault, though it was not reproduced.
+On that seed the host is one of those that are down for good. The lab stops such a host only once it has linked with all its relays, and with bursts it calls a fleet ready while up to 0.65% have not. So the host could still answer, while the truth took it for down. The mend is to stop every such host when the fleet is declared ready, and it has not been made.
 
 ## The way there
 
