@@ -34,6 +34,9 @@ pub struct AgentConfig {
     /// The queriers' URLs, for check-ins, notices and indicators.
     pub queriers: Vec<String>,
     pub ca_cert: PathBuf,
+    /// An HTTP proxy's URL, for all that goes to those. Without it, `HTTPS_PROXY` and `NO_PROXY` apply.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub proxy: Option<String>,
     #[serde(default)]
     pub facts: tallyproof_facts::Config,
 }

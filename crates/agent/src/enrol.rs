@@ -116,6 +116,8 @@ pub fn first_config(
         longest_write_ms: None,
         queriers: fleet.url.clone(),
         ca_cert: "ca.pem".into(),
+        // This file is no place for a password.
+        proxy: fleet.proxy.clone().filter(|it| !it.contains('@')),
         facts: Default::default(),
     })
 }

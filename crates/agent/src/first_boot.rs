@@ -97,7 +97,7 @@ fn attempt(path: &Path) -> Result<()> {
     );
     let (mut config, dir) = (AgentConfig::load(path)?, path.parent().context("no directory")?);
     let (url, ca_cert) = (config.queriers.clone(), Some(config.ca_cert.clone()));
-    let fleet = ClientConfig { url, token, ca_cert };
+    let fleet = ClientConfig { url, token, ca_cert, proxy: None };
     let (_, identity) = enrol(dir, &config.data_dir, &fleet, labels, OldKey::Keep)?;
     tracing::info!(identity.host, identity.store, "enrolled");
     // The image was made before the relays' addresses were known.

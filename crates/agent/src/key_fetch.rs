@@ -121,7 +121,8 @@ mod tests {
     /// It makes no request.
     fn paused_fetcher() -> BackgroundFetch<()> {
         let (member, key) = (Member::Agent(AgentId(0)), SecretKey::generate());
-        let caller = Caller { member, key, queriers: Vec::new(), ca_cert: "ca.pem".into() };
+        let caller =
+            Caller { member, key, queriers: Vec::new(), ca_cert: "ca.pem".into(), proxy: None };
         let waker = UdpLink::bind(([127, 0, 0, 1], 0).into()).unwrap().waker();
         let mut fetcher = BackgroundFetch::new(caller, waker, Duration::ZERO);
         (0..12).for_each(|_| fetcher.back_off());

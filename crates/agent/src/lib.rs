@@ -22,6 +22,7 @@ mod platform;
 mod service;
 mod standing_by;
 mod store_config;
+mod tunnels;
 mod why;
 mod window;
 

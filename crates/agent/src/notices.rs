@@ -74,7 +74,7 @@ impl Notices {
             notifier: notifier.into(),
             lineage: lineage.clone(),
             is_physical,
-            queriers: ClientConfig { url, ca_cert, ..<_>::default() },
+            queriers: ClientConfig { url, ca_cert, proxy: config.proxy.clone(), ..<_>::default() },
             longest_retry: longest_retry(credentials.agent.0),
             progress: Mutex::new(Progress::Asking).into(),
             waker,

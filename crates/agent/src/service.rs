@@ -28,6 +28,7 @@ use crate::machine::{Cards, Machine};
 use crate::notices::{Notices, lock};
 use crate::standing_by::{Found, enrolled_at, has_other_key, stand_by};
 use crate::store_config::StoreConfigUpdater;
+use crate::tunnels::HostLink;
 use crate::why::WhyReporter;
 use crate::window::{LONGEST_WRITE, WindowFile};
 use crate::{first_boot, identity};
@@ -58,7 +59,8 @@ pub fn run_until(config: AgentConfig, stop: impl FnOnce(&Waker) -> io::Result<St
         .with_context(|| format!("cannot listen on UDP {}", config.listen_udp))?;
     link.set_offload(config.udp_offload);
     let stop = stop(&link.waker())?;
-    let (waker, mut driver) = (link.waker(), Driver::new(LanLink::new(link, &config)));
+    let waker = link.waker();
+    let mut driver = Driver::new(HostLink::new(LanLink::new(link, &config), waker.clone()));
     let saver = Saver::default();
     let lineage =
         Arc::new(Mutex::new(Lineage::load(&config.data_dir, key.public(), saver.clone())));
@@ -95,7 +97,7 @@ fn answer_as(
     (identity, lineage): (Identity, &Arc<Mutex<Lineage>>),
     config: &AgentConfig,
     key: &SecretKey,
-    driver: &mut Driver<LanLink>,
+    driver: &mut Driver<HostLink>,
     (waker, stop): (&Waker, &Stop),
     saver: &Saver,
 ) -> Result<Ended> {
@@ -184,7 +186,8 @@ fn answer_as(
         }
         notices.follow(now, &mut agent);
         updater.save_if_retired(agent.retire_keys(now));
-        driver.link().update(&mut agent, updater.credentials(), now);
+        driver.link().udp.update(&mut agent, updater.credentials(), now);
+        driver.link().update_tunnels(now, &mut agent, updater.caller());
         let download_at = content.due(now, &agent);
         let node = Guarded { agent: &mut agent, refresh, gate: &mut gate, backlog: &mut backlog };
         let due = [Some(updater.due()), download_at, findings.due(), why.due(), hunts.due(now)]

@@ -18,9 +18,9 @@ use tallyproof_protocol::{Agent, Leave, Silent};
 use tallyproof_registry::SecretKey;
 
 use crate::config::AgentConfig;
-use crate::lan::LanLink;
 use crate::machine::Machine;
 use crate::notices::Notices;
+use crate::tunnels::HostLink;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 const LONGEST_PAUSE: Duration = Duration::from_secs(REPORT_EVERY_S as u64);
@@ -50,7 +50,7 @@ pub fn stand_by(
     Found { sign, mut agent, caller, notices }: Found,
     (identity, was_enrolled_at): (&Identity, Option<SystemTime>),
     config: &AgentConfig,
-    driver: &mut Driver<LanLink>,
+    driver: &mut Driver<HostLink>,
     (waker, stop): (&Waker, &Stop),
 ) -> Result<Option<Identity>> {
     let reason = sign.reason();

@@ -74,6 +74,7 @@ impl StoreConfigUpdater {
         saver: Saver,
     ) -> Self {
         let caller = Caller {
+            proxy: config.proxy.clone(),
             member: Member::Agent(identity.credentials.agent),
             key: key.clone(),
             queriers: config.queriers.clone(),

@@ -19,6 +19,8 @@ pub struct ListedHost {
     pub host: String,
     pub store: String,
     pub region: String,
+    /// Its agent's. Null if that has yet to check in, or is too old to say.
+    pub version: Option<String>,
     #[serde(flatten)]
     pub presence: HostPresence,
 }

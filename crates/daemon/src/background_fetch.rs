@@ -26,13 +26,15 @@ pub struct Caller {
     pub key: SecretKey,
     pub queriers: Vec<String>,
     pub ca_cert: PathBuf,
+    pub proxy: Option<String>,
 }
 
 impl Caller {
     /// A client with no connections yet, which tries a random querier first.
     pub fn client(&self) -> Result<Client> {
         let (url, ca_cert) = (self.queriers.clone(), Some(self.ca_cert.clone()));
-        let client = Client::new(&ClientConfig { url, ca_cert, token: self.member.token() })?;
+        let (token, proxy) = (self.member.token(), self.proxy.clone());
+        let client = Client::new(&ClientConfig { url, ca_cert, token, proxy })?;
         client.prefer(rand::random::<u8>().into());
         Ok(client.signing(&self.key))
     }

@@ -87,6 +87,7 @@ impl Manifest {
 
     pub fn client_config(&self) -> ClientConfig {
         ClientConfig {
+            proxy: None,
             url: self.queriers.iter().map(|querier| querier.url.clone()).collect(),
             token: self.token.clone(),
             ca_cert: Some(self.ca_cert.clone()),

@@ -1,6 +1,7 @@
 //! Runs a protocol state machine on a UDP socket: one thread, blocking, and no work while idle.
 
 mod arrival;
+mod bell;
 mod called;
 mod driver;
 mod platform;
@@ -18,6 +19,7 @@ pub use rustix::fd::AsFd;
 
 pub use crate::{
     arrival::Arrival,
+    bell::Bell,
     driver::{Clock, Driver},
     porter::Porter,
     querier_link::QuerierLink,

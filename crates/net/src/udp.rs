@@ -256,7 +256,7 @@ impl AsFd for UdpLink {
     }
 }
 
-fn poll_until(watched: &mut [PollFd<'_>], until: Option<Instant>) -> io::Result<()> {
+pub(crate) fn poll_until(watched: &mut [PollFd<'_>], until: Option<Instant>) -> io::Result<()> {
     let left = until.map(|until| until.saturating_duration_since(Instant::now()));
     let timeout = left.and_then(|left| Timespec::try_from(left).ok());
     match poll(watched, timeout.as_ref()) {

@@ -39,6 +39,7 @@ pub mod setup;
 mod sockets;
 mod streams;
 mod tables;
+mod tunnels;
 mod write_behind;
 
 pub use self::fleet::history::first_snapshot;

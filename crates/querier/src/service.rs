@@ -62,6 +62,7 @@ use crate::monitors::{delivery, heartbeat, outage};
 use crate::outbound::Outbound;
 use crate::overlay::{Findings, Overlay};
 use crate::tables::{AMENDMENTS, KEYS, SNAPSHOTS, TOKENS};
+use crate::tunnels::{Tunnels, WithTunnels};
 
 /// The work here is light, and more threads would only wake each other.
 const API_THREADS: usize = 3;
@@ -125,8 +126,11 @@ async fn serve<L: Link>(
     let ledger = ledger_runtime.spawn(Ledger::open(settings)).await??;
     let last_copy = outage::LastCopy::read(&ledger);
     let topology = Arc::new(Topology::new(&keys.first_fleet_key, registry.clone(), None));
+    let tunnels = Tunnels::new(link.relays.waker());
+    let carried = tunnels.clone();
     let wrap_link = |link: QuerierLink| {
-        Porter::start(link.relays.waker(), || wrap_link(link)).expect("a thread can be started")
+        Porter::start(link.relays.waker(), || WithTunnels(wrap_link(link), carried))
+            .expect("a thread can be started")
     };
     let (overlay, findings) =
         Overlay::start((id, config.sweep_threads()), topology.clone(), link, wrap_link)?;
@@ -203,6 +207,7 @@ async fn serve<L: Link>(
         connections: connections.clone(),
         tokens: TokenStore::new(ledger.clone(), config.first_token_hash.clone()).into(),
         renewal: Renewal::new(fleet.clone(), edits.clone()).into(),
+        tunnels,
         keepsakes,
         trust,
         recovery,

@@ -75,6 +75,7 @@ impl RelayViewUpdater {
             key: key.clone(),
             queriers: config.queriers.clone(),
             ca_cert: config.ca_cert.clone(),
+            proxy: None,
         };
         let readmission = files::read(&config.chart_file.with_file_name(CERTIFICATE_FILE));
         Self {

@@ -17,6 +17,9 @@ pub struct HostList {
     /// Only this store's hosts
     #[arg(long)]
     store: Option<String>,
+    /// Only the hosts whose agents have this version, or `unknown`
+    #[arg(long = "version", value_name = "VERSION")]
+    agent_version: Option<String>,
     /// Stop after this many [default: all]
     #[arg(long, value_name = "N")]
     limit: Option<usize>,
@@ -30,7 +33,8 @@ impl HostList {
         let mut out = BufWriter::new(io::stdout().lock());
         let state = self.state.map(|state| format!("&state={}", state.name()));
         let store = self.store.as_ref().map(|store| format!("&store={}", escaped(store)));
-        let filter: String = state.into_iter().chain(store).collect();
+        let version = self.agent_version.as_ref().map(|it| format!("&version={}", escaped(it)));
+        let filter: String = state.into_iter().chain(store).chain(version).collect();
         let (limit, mut listed) = (self.limit.unwrap_or(usize::MAX), 0);
         let mut next = Some(0);
         while let Some(from) = next.filter(|_| listed < limit) {
@@ -44,7 +48,7 @@ impl HostList {
                         writeln!(
                             out,
                             "{}",
-                            row(["HOST", "STORE", "STATE", "LAST HEARD", "OFF UNTIL"])
+                            row(["HOST", "STORE", "STATE", "VERSION", "LAST HEARD", "OFF UNTIL"])
                         )?;
                     }
                     writeln!(out, "{}", describe(host))?;
@@ -61,13 +65,14 @@ impl HostList {
     }
 }
 
-fn describe(ListedHost { host, store, presence, .. }: &ListedHost) -> String {
+fn describe(ListedHost { host, store, version, presence, .. }: &ListedHost) -> String {
     let heard = presence.last_heard_at.map_or("never".into(), |at| at.to_string());
     let until = presence.off_until.map_or_else(String::new, |at| at.to_string());
     let [host, store] = [host, store].map(|name| name.escape_debug().to_string());
-    row([&host, &store, &presence.state.name(), &heard, &until])
+    let version = version.as_deref().unwrap_or("unknown").escape_debug().to_string();
+    row([&host, &store, &presence.state.name(), &version, &heard, &until])
 }
 
-fn row([host, store, state, heard, until]: [&str; 5]) -> String {
-    format!("{host:<24} {store:<10} {state:<13} {heard:<21} {until}").trim_end().into()
+fn row([host, store, state, version, heard, until]: [&str; 6]) -> String {
+    format!("{host:<24} {store:<10} {state:<13} {version:<9} {heard:<21} {until}").trim_end().into()
 }

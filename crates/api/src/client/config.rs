@@ -15,6 +15,8 @@ pub struct ClientConfig {
     pub token: String,
     /// Without it, the public certificate authorities are trusted.
     pub ca_cert: Option<PathBuf>,
+    /// An HTTP proxy's URL. Without it, `HTTPS_PROXY` and `NO_PROXY` apply.
+    pub proxy: Option<String>,
 }
 
 impl ClientConfig {

@@ -6,6 +6,8 @@ mod events;
 mod failover;
 mod look_up;
 mod lookout;
+mod proxy;
+mod tunnel;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -28,6 +30,7 @@ use ureq::tls::{PemItem, RootCerts, TlsConfig};
 
 pub use self::config::ClientConfig;
 pub use self::events::Progress;
+pub use self::tunnel::TunnelSocket;
 use crate::OUT_OF_DATE_HEADER;
 use crate::explain::OUT_OF_DATE;
 use crate::restore::{NOT_KEPT, NOT_KEPT_HEADER};
@@ -94,7 +97,7 @@ impl Client {
             .http_status_as_error(false)
             .max_redirects(0)
             .no_delay(true)
-            .proxy(None)
+            .proxy(proxy::choose(config.proxy.as_deref())?)
             .input_buffer_size(32 << 10)
             .output_buffer_size(16 << 10)
             .max_idle_connections(256)

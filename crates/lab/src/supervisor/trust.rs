@@ -36,5 +36,5 @@ pub(super) fn derive_from_seed(dir: &Path, plan: &Plan, fleet: &mut Fleet) -> Re
         QuerierConfig { first_token_hash: token::hash(&fleet.token), ..config }.save(path)?;
     }
     let Fleet { urls: url, token, ca_cert, .. } = fleet.clone();
-    ClientConfig { url, token, ca_cert: Some(ca_cert) }.save(&dir.join("client.toml"))
+    ClientConfig { url, token, ca_cert: Some(ca_cert), proxy: None }.save(&dir.join("client.toml"))
 }

@@ -72,7 +72,13 @@ impl Rig {
     pub fn client_with(&self, token: &str) -> Client {
         let manifest = self.manifest();
         let ca_cert = Some(text(&manifest["ca_cert"]).into());
-        Client::new(&ClientConfig { url: urls(&manifest), token: token.into(), ca_cert }).unwrap()
+        Client::new(&ClientConfig {
+            url: urls(&manifest),
+            token: token.into(),
+            ca_cert,
+            proxy: None,
+        })
+        .unwrap()
     }
 
     pub fn client(&self) -> Client {

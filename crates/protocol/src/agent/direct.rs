@@ -139,6 +139,20 @@ impl DirectPaths {
         self.paths.iter().all(is_tried)
     }
 
+    /// Whether no querier has replied, though each has had its knocks.
+    pub fn are_all_silent(&self) -> bool {
+        let is_silent = |it: &Path| it.round_trip_ms.is_none();
+        !self.paths.is_empty() && self.paths.iter().all(is_silent) && self.have_been_tried()
+    }
+
+    pub fn has_nonce(&self, address: SocketAddr, nonce: u32) -> bool {
+        self.paths.iter().any(|it| is_same(it.address, address) && it.nonce == nonce)
+    }
+
+    pub fn address(&self, querier: usize) -> Option<SocketAddr> {
+        self.paths.get(querier).map(|it| it.address)
+    }
+
     pub fn wake_at(&self) -> Option<Time> {
         let retries = self.paths.iter().filter_map(|it| Some(it.opening?.retry_at));
         retries.chain(self.paths.first().map(|_| self.refresh_at)).min()

@@ -11,6 +11,7 @@ mod open;
 mod paged;
 mod run;
 mod segment;
+mod tunnels;
 mod twins;
 mod uplink;
 mod values;

@@ -1,7 +1,7 @@
 //! Where each host can be reached without a relay, going by its knocks.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     net::SocketAddr,
     time::Duration,
 };
@@ -19,7 +19,7 @@ use crate::{
     tuning::TUNING,
     wire::{
         DIRECT, Kind, Knock, LinkKey, QueriersHash, Request, Seats, SignedSweep, Stamp, ToAgent,
-        knock_every,
+        knock_every, tunnel_owner,
     },
 };
 
@@ -55,6 +55,8 @@ pub struct Paths {
     second_guesses: HashMap<AgentId, Contact>,
     /// The hosts that are down, and some that no longer are, each with the last sweep that called it.
     down: BTreeMap<AgentId, Option<Time>>,
+    /// The hosts whose latest knock came by a tunnel.
+    tunnelled: BTreeSet<AgentId>,
     first_knock_at: Option<Time>,
     /// See [`Querier::lose_paths`].
     were_lost: bool,
@@ -108,6 +110,14 @@ pub enum PathState {
     Unconfirmed,
     /// No knock has come lately: a firewall blocks them, or the host is down.
     Closed,
+    /// It is open, by a tunnel to the querier's HTTPS port, since the host's UDP goes nowhere.
+    OverHttps,
+}
+
+impl PathState {
+    pub fn is_open(self) -> bool {
+        matches!(self, Self::Open | Self::OverHttps)
+    }
 }
 
 impl Paths {
@@ -117,6 +127,7 @@ impl Paths {
             hosts: Vec::new(),
             second_guesses,
             down,
+            tunnelled: BTreeSet::new(),
             first_knock_at: None,
             were_lost: false,
             budgets: HashMap::new(),
@@ -154,6 +165,10 @@ impl Paths {
         let known_since = path.known_since.min(now);
         *path = Path { changes: path.changes, unanswered, known_since, ..new };
         self.second_guesses.remove(&agent);
+        match tunnel_owner(address) {
+            Some(_) => self.tunnelled.insert(agent),
+            None => self.tunnelled.remove(&agent),
+        };
         self.changes += u64::from(known != Some(contact));
         if wants_reply {
             reply(None);
@@ -194,6 +209,11 @@ impl Paths {
     pub fn open(&self, now: Time, agent: AgentId, topology: &Topology) -> Option<Contact> {
         let path = self.in_use(now, agent, topology)?;
         (path.unanswered < KNOCKS_WHEN_ONE_WAY).then_some(path.contact)
+    }
+
+    /// The hosts whose knocks still come, and by a tunnel.
+    pub fn tunnelled(&self, now: Time, topology: &Topology) -> impl Iterator<Item = AgentId> {
+        self.tunnelled.iter().copied().filter(move |&it| self.in_use(now, it, topology).is_some())
     }
 
     pub fn down(&self) -> impl Iterator<Item = AgentId> {
@@ -346,7 +366,7 @@ impl Querier {
     /// A host that is away is not asked here. Its knock shows sooner than its check-in that it is back.
     pub(super) fn expect_if_away(&mut self, now: Time, agent: AgentId) {
         let is_away = self.fleet.absences.away.binary_search(&agent).is_ok();
-        if is_away && self.direct_path(now, agent) == PathState::Open {
+        if is_away && self.direct_path(now, agent).is_open() {
             self.expect(now, agent);
         }
     }
@@ -410,6 +430,7 @@ impl Querier {
 
     pub fn direct_path(&self, now: Time, agent: AgentId) -> PathState {
         match self.paths.in_use(now, agent, &self.topology) {
+            Some(_) if self.paths.tunnelled.contains(&agent) => PathState::OverHttps,
             Some(Path { round_trip_ms: Some(_), .. }) => PathState::Open,
             Some(_) => PathState::Unconfirmed,
             None => PathState::Closed,

@@ -27,6 +27,8 @@ pub struct Receipts {
     old: Vec<Seats>,
     /// How many have shown that theirs can.
     marked: u64,
+    /// The hosts that no relay is meant to bring, heard or not. None of them is ever `bypassed`.
+    pub unrelayed: Vec<Seats>,
     /// That of this sweep.
     form: Form,
     /// The hosts that have given notice of being off, before the sweep or while unheard in it, by part.
@@ -237,6 +239,7 @@ impl Receipts {
         Self {
             heard: nobody.clone(),
             bypassed: nobody.clone(),
+            unrelayed: nobody.clone(),
             old: nobody.clone(),
             marked: 0,
             form: Form::Plain,

@@ -14,6 +14,7 @@ mod questions;
 mod rounds;
 mod seats;
 mod sweep;
+mod tunnel;
 
 pub use aggregate::{Aggregate, Packed};
 pub use content::{Call, Echo, Edition, Hint, Missing, Stock, Want};
@@ -36,3 +37,4 @@ pub use rounds::MAX_TAKEOVERS;
 pub use seats::{PartId, Seats};
 pub use sweep::{Extent, Paged, SignedSweep, Sweep, SweepId};
 pub use tallyproof_sketch::More;
+pub use tunnel::{tunnel_address, tunnel_owner};

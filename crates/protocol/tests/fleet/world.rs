@@ -14,7 +14,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tallyproof_protocol::{
     Agent, Event, Late, MAX_DATAGRAM_BYTES, Node, Outbox, PathState, Prompt, Querier, Relay,
     Subnet, SweepCache, Ticket, Time, Topology,
-    wire::{Down, Frame, SignedSweep, is_on_uplink},
+    wire::{self, Down, Frame, SignedSweep, is_on_uplink},
 };
 use tallyproof_question::Host;
 use tallyproof_registry::{
@@ -63,6 +63,8 @@ pub struct World {
     in_flight: BTreeMap<Time, Vec<(usize, usize, Vec<u8>)>>,
     term: u64,
     cache: SweepCache,
+    /// The hosts whose datagrams reach the querier by tunnels.
+    pub tunnelled: std::collections::BTreeSet<usize>,
     rng: StdRng,
 }
 
@@ -183,6 +185,7 @@ impl World {
             proofs: Vec::new(),
             back_on: Vec::new(),
             late: Vec::new(),
+            tunnelled: <_>::default(),
             has_direct_path: false,
             evidence: None,
             replies: BTreeMap::new(),
@@ -372,6 +375,9 @@ impl World {
         for (from, to, bytes) in self.in_flight.remove(&now).unwrap_or_default() {
             if to < ports {
                 let direct = direct_address(QUERIER).filter(|_| from == 0 && is_on_uplink(&bytes));
+                let host = from.checked_sub(self.agent_port(0)).filter(|_| to == 0);
+                let host = host.filter(|it| self.tunnelled.contains(it));
+                let direct = direct.or(host.map(|n| wire::tunnel_address(AgentId(n as u32))));
                 self.node(to).receive(now, direct.unwrap_or(address(from)), &bytes, &mut out);
                 self.send(to, &mut out);
             }
@@ -428,6 +434,12 @@ impl World {
     }
 
     pub fn send(&mut self, from: usize, out: &mut Outbox) {
+        if from == 0 && !self.tunnelled.is_empty() {
+            for it in std::mem::take(out).iter() {
+                let host = wire::tunnel_owner(it.to).map(|it| address(self.agent_port(it.index())));
+                out.push(host.unwrap_or(it.to), it.bytes, it.copies);
+            }
+        }
         let is_direct = |to| Some(to) == direct_address(QUERIER);
         if out.iter().any(|it| is_direct(it.to)) {
             for it in

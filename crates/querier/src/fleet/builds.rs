@@ -36,6 +36,10 @@ impl Builds {
         Some(String::from_utf8_lossy(&row.value).into())
     }
 
+    pub fn version_of(&self, agent: AgentId) -> Option<String> {
+        Some(self.of(agent)?.split_once(' ')?.0.into())
+    }
+
     /// Only a change is written. One that is lost is made good at the agent's next check-in.
     pub fn record(&self, agent: AgentId, version: &str, platform: &str) {
         let build = format!("{version} {platform}");

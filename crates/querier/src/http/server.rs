@@ -130,7 +130,7 @@ async fn serve_requests(
     });
     let mut http = http1::Builder::new();
     http.max_buf_size(MAX_HEADER_BYTES).header_read_timeout(None);
-    let mut serving = pin!(http.serve_connection(TokioIo::new(stream), service));
+    let mut serving = pin!(http.serve_connection(TokioIo::new(stream), service).with_upgrades());
     tokio::select! {
         ended = &mut serving => return Ok(ended?),
         () = stopped => serving.as_mut().graceful_shutdown(),

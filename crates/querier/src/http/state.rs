@@ -34,6 +34,7 @@ use crate::hunts::shelf::Shelf;
 use crate::metrics::Metrics;
 use crate::monitors::webhook::Webhooks;
 use crate::overlay::Overlay;
+use crate::tunnels::Tunnels;
 
 #[derive(Clone, FromRef)]
 pub struct AppState {
@@ -67,5 +68,6 @@ pub struct AppState {
     pub hunts: Arc<Shelf>,
     pub webhooks: Arc<Webhooks>,
     pub connections: Connections,
+    pub tunnels: Arc<Tunnels>,
     pub downloads: Arc<Downloads>,
 }

@@ -10,7 +10,7 @@ use tallyproof_api::hosts::HostState;
 use tallyproof_api::hunts::{ClosedBecause, WaitFor};
 use tallyproof_hunts::{Debtor, Hosts, HuntId, Results, Summons};
 use tallyproof_ledger::{Change, Scan};
-use tallyproof_protocol::{PathState, Prompt, Querier, Topology};
+use tallyproof_protocol::{Prompt, Querier, Topology};
 use tallyproof_registry::{AgentId, QuerierId};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
@@ -195,7 +195,7 @@ impl Lead {
         for agents in run_blocking(on).await.chunks(ADDRESSES_AT_ONCE) {
             let ((reply, count), agents) = (oneshot::channel(), agents.to_vec());
             let read = move |querier: &mut Querier, now, _: &mut _| {
-                let lacks = |it: &&AgentId| querier.direct_path(now, **it) != PathState::Open;
+                let lacks = |it: &&AgentId| !querier.direct_path(now, **it).is_open();
                 reply.send(agents.iter().filter(lacks).count() as u32).ok();
             };
             self.overlay.tell(read).await;

@@ -92,7 +92,8 @@ pub fn create_fleet(
 
     // Written last, so that its presence means that the fleet is whole.
     let url = peers.into_iter().map(|peer| peer.url).collect();
-    ClientConfig { url, token, ca_cert: Some("ca.pem".into()) }.save(&dir.join("client.toml"))?;
+    ClientConfig { url, token, ca_cert: Some("ca.pem".into()), proxy: None }
+        .save(&dir.join("client.toml"))?;
     open_fleet(dir)?.context("the new fleet has vanished")
 }
 

@@ -112,6 +112,7 @@ fn path_with_no_relay(state: &str) -> String {
     let meaning = match state {
         "closed" => ", so it is down or a firewall blocks it. Only its relays can reach it",
         "unconfirmed" => ". Its datagrams arrive, but the replies may not reach it",
+        "over_https" => ". Its UDP goes nowhere, so it is asked over the queriers' HTTPS port",
         _ => "",
     };
     format!("Path with no relay: {}{meaning}", harmless(state))
@@ -142,7 +143,7 @@ impl Files {
     }
 }
 
-fn summary(ListedHost { host, store, region, presence }: &ListedHost) -> Vec<String> {
+fn summary(ListedHost { host, store, region, presence, .. }: &ListedHost) -> Vec<String> {
     let style = if presence.state == HostState::On { GREEN } else { YELLOW };
     let state = paint(style.bold(), presence.state.name().to_uppercase());
     let mut lines =

@@ -62,6 +62,7 @@ mod signed_requests;
 mod strangers;
 mod streams;
 mod synced;
+mod tunnels;
 mod virtual_machines;
 mod waiting_edits;
 mod webhooks;

@@ -59,7 +59,7 @@ impl Install {
         let url = url.split(',').map(|url| url.trim().into()).collect();
         let directory = files::config_root().join("agent");
         files::private_directory(&directory)?;
-        let fleet = ClientConfig { url, token, ca_cert: Some(ca_cert.into()) };
+        let fleet = ClientConfig { url, token, ca_cert: Some(ca_cert.into()), proxy: None };
         agent.enrol(&directory, &files::data_root().join("agent"), &fleet).map(drop)
     }
 }

@@ -78,8 +78,7 @@ impl Canaries {
                 || parts().filter(|&it| !receipts.seats(it, Presence::Unheard).is_empty());
             let is_due = owed.next_at <= now && owed.until.is_none_or(|until| now < until);
             if is_due && lacking().next().is_some() {
-                let is_heard =
-                    parts().any(|it| flows[it].heard > 0 || !receipts.bypassed[it].is_empty());
+                let is_heard = parts().any(|it| !receipts.seats(it, Presence::Heard).is_empty());
                 let running = |part: usize| match (is_heard, owed.is_far) {
                     (false, true) => flows[part].expected,
                     _ => receipts.seats(part, Presence::Heard),

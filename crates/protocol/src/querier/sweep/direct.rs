@@ -4,6 +4,8 @@
 //! a fallback with a bound: it asks no more hosts at a time than may be unheard in a verified answer. So
 //! relays that hide few hosts fail, and relays that hide many are flagged.
 
+mod unrelayed;
+
 use std::{
     collections::{BTreeMap, HashSet},
     sync::Arc,
@@ -61,6 +63,8 @@ pub struct Direct {
     waits: Vec<Wait>,
     /// How many hosts of each part the bound has left unasked.
     left_out: Vec<(usize, usize)>,
+    /// The parts that have [`unrelayed`] hosts, once those have been chosen.
+    unrelayed: Option<Vec<usize>>,
     canaries: Canaries,
     /// The hosts that are down and have yet to be called a second time, and when that is due. `None`
     /// until they have been called.
@@ -120,6 +124,7 @@ impl Direct {
             asked: BTreeMap::new(),
             waits: Vec::new(),
             left_out: Vec::new(),
+            unrelayed: None,
             canaries: Canaries::default(),
             recall: None,
         }
@@ -212,7 +217,7 @@ impl Asked {
     fn note_running(&mut self, now: Time, seats: Seats) {
         if !(seats - self.running).is_empty() {
             self.running |= seats;
-            self.heard_at = now + TUNING.wary_patience;
+            self.heard_at = self.heard_at.max(now + TUNING.wary_patience);
             self.receipts.order_at = self.receipts.order_at.min(now + TUNING.shortest_pause);
         }
     }
@@ -254,6 +259,7 @@ impl OpenSweep {
             return;
         }
         self.call_those_down(now, paths, out);
+        self.ask_unrelayed(now, paths);
         self.choose_hosts(now, paths, rng, out);
         self.choose_witnesses(now, paths);
         let (receipts, topology) = (&*self.receipts, &*self.receipts.topology);
@@ -348,7 +354,8 @@ impl OpenSweep {
         for (part, flow) in self.flows.iter().enumerate() {
             let unheard = receipts.seats(part, Presence::Unheard);
             let asked = direct.asked.get(&part).map(|it| it.receipts.seats).unwrap_or_default();
-            in_use += (asked & (unheard | receipts.bypassed[part])).len();
+            in_use +=
+                ((asked - receipts.unrelayed[part]) & (unheard | receipts.bypassed[part])).len();
             if (unheard - asked).is_empty() {
                 continue;
             }
@@ -461,7 +468,7 @@ impl OpenSweep {
             let has_path = |&seat: &u8| paths.contact(topology.host(part, seat).0).is_some();
             let taken = &mut direct.more_witnesses[usize::from(flow.outlook.is_far)];
             let room = if is_overdue { most - *taken } else { 0 };
-            let bypassed = self.receipts.bypassed[part];
+            let bypassed = self.receipts.bypassed[part] | self.receipts.unrelayed[part];
             if room == 0 && bypassed.is_empty() {
                 continue;
             }
@@ -592,7 +599,10 @@ impl OpenSweep {
         self.queries.iter_mut().for_each(|query| query.vet(&mut new));
         let receipts = Arc::make_mut(&mut self.receipts);
         receipts.insert(&new);
-        receipts.bypassed[part] |= new.seats;
+        let unrelayed = new.seats & receipts.unrelayed[part];
+        receipts.bypassed[part] |= new.seats - unrelayed;
+        self.flows[part].absent -= unrelayed;
+        self.heard += unrelayed.len();
         self.queries.iter_mut().filter(|it| !it.is_answered).for_each(|it| it.take_receipts(&new));
         Some(())
     }

@@ -12,6 +12,7 @@ use utoipa::IntoParams;
 use super::extract::{Query, Reader};
 use crate::asking::sweeper::Sweeper;
 use crate::blocking::run_queued;
+use crate::fleet::builds::Builds;
 use crate::fleet::leases::Leases;
 use crate::fleet::presence::Presence;
 use crate::fleet::presence::hosts::Snapshot;
@@ -22,6 +23,8 @@ use crate::refusal::Refusal;
 const MAX_PAGE: usize = 10_000;
 /// The most hosts examined for one page, which bounds its time.
 const MAX_JUDGED: usize = 1_000_000;
+/// The same if each must be looked up in the ledger.
+const MAX_VERSIONS_READ: usize = 50_000;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -29,6 +32,8 @@ pub struct Filter {
     #[param(inline)]
     state: Option<HostState>,
     store: Option<String>,
+    /// Only the hosts whose agents have exactly this version, or with `unknown` those that have not said.
+    version: Option<String>,
     /// The `next` of the page before.
     #[param(maximum = 4294967295u32)]
     from: Option<u32>,
@@ -44,6 +49,7 @@ pub async fn list(
     State(leases): State<Arc<Leases>>,
     State(presence): State<Arc<Presence>>,
     State(sweeper): State<Arc<Sweeper>>,
+    State(builds): State<Arc<Builds>>,
     _: Reader,
     Query(filter): Query<Filter>,
 ) -> Result<Json<HostPage>, Refusal> {
@@ -56,18 +62,24 @@ pub async fn list(
     };
     let store = filter.store.as_ref().map(find).transpose()?;
     let limit = filter.limit.unwrap_or(1000).clamp(1, MAX_PAGE);
+    let judged = if filter.version.is_some() { MAX_VERSIONS_READ } else { MAX_JUDGED };
     let current = freshness::is_current();
     let page = move || {
         let agents = (0..).map(AgentId).zip(&registry.agents);
         let mut agents = (agents.skip(filter.from.unwrap_or(0) as usize))
             .filter(|(_, agent)| store.is_none_or(|store| agent.store.index() == store));
         let mut hosts = Vec::new();
-        for (id, agent) in agents.by_ref().take(MAX_JUDGED) {
-            if filter.state.is_none_or(|state| state == snapshot.state(id, agent)) {
+        for (id, agent) in agents.by_ref().take(judged) {
+            if filter.state.is_none_or(|state| state == snapshot.state(id, agent))
+                && let version = builds.version_of(id)
+                && (filter.version.as_deref())
+                    .is_none_or(|it| it == version.as_deref().unwrap_or("unknown"))
+            {
                 hosts.push(ListedHost {
                     host: agent.host.clone(),
                     store: registry.stores[agent.store.index()].name.clone(),
                     region: agent.region.clone(),
+                    version,
                     presence: snapshot.presence(id, agent),
                 });
             }

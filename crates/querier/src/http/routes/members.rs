@@ -52,7 +52,8 @@ pub struct Host {
     #[schema(example = "0.3.0 windows-x86_64")]
     agent: Option<String>,
     /// Whether the leader can ask it without relays: `open`, `unconfirmed` if it has yet to say that
-    /// the leader's datagrams reach it, or `closed` if a firewall blocks its own or it is down. It is
+    /// the leader's datagrams reach it, `over_https` if its UDP goes nowhere and it has a tunnel, or
+    /// `closed` if a firewall blocks its datagrams or it is down. It is
     /// null while the leader is out of reach.
     #[schema(value_type = Option<String>, example = "open")]
     direct_path: Option<PathState>,

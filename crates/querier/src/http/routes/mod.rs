@@ -48,6 +48,7 @@ mod stalls;
 mod stores;
 mod streams;
 mod trend;
+mod tunnel;
 mod uploads;
 mod why;
 
@@ -177,6 +178,7 @@ fn documented() -> OpenApiRouter<AppState> {
         .routes(routes!(signed::challenge))
         .routes(routes!(check_in::relay_view))
         .routes(routes!(check_in::store_config))
+        .routes(routes!(tunnel::open))
         .routes(routes!(enrol::readmit_agent))
         .routes(routes!(enrol::readmit_relay))
         .routes(routes!(restore::keepsake).layer(DefaultBodyLimit::max(restore::MAX_BODY_BYTES)))

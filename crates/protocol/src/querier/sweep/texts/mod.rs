@@ -140,7 +140,9 @@ impl OpenSweep {
         let (direct, relayed) =
             if paths.contact(self.receipts.topology.host(part, seat).0).is_none() {
                 (Time::NEVER, now)
-            } else if are_few || self.receipts.bypassed[part].contains(seat) {
+            } else if are_few
+                || (self.receipts.bypassed[part] | self.receipts.unrelayed[part]).contains(seat)
+            {
                 (now, now + wait + TUNING.longest_pause)
             } else if outlook.is_far || self.usually_done_at <= now {
                 (now, now)

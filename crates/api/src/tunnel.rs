@@ -1,0 +1,14 @@
+//! A tunnel is a WebSocket from a host whose UDP goes nowhere to one querier. Each binary message is one
+//! datagram of the path with no relay.
+
+use std::time::Duration;
+
+pub const PATH: &str = "/v1/tunnel";
+/// In the querier's reply: its position in the registry, which a host's list of URLs need not follow.
+pub const QUERIER_HEADER: &str = "tallyproof-querier";
+/// Proxies close a connection that is idle, some after only 30 s.
+pub const PING_EVERY: Duration = Duration::from_secs(20);
+/// Either end closes a tunnel on which nothing has come for this long.
+pub const LONGEST_SILENCE: Duration = Duration::from_secs(45);
+/// Each end's buffer for reading. A querier has one for every tunnel.
+pub const READ_BUFFER_BYTES: usize = 2048;

@@ -1,0 +1,60 @@
+//! Asks the hosts that no relay is meant to bring: those on a tunnel, and those of a store with no relay.
+//!
+//! All of them are asked as the sweep begins, so relays have no say in which. That is why they need no
+//! place within the bound. One that stays silent is unheard, like any other. See `journal/tunnels.md`.
+
+use std::sync::Arc;
+
+use super::{Chore, MANY, OpenSweep, Paths, Presence, link};
+use crate::{
+    Time,
+    tuning::TUNING,
+    wire::{Method, Seats},
+};
+
+impl OpenSweep {
+    /// The hosts are chosen once. If one could join them later, it would free a place in the bound that
+    /// the evidence counts as taken.
+    fn choose_unrelayed(&mut self, now: Time, paths: &Paths) -> Vec<usize> {
+        let receipts = Arc::make_mut(&mut self.receipts);
+        let topology = &*receipts.topology;
+        let mut unrelayed = topology.seats_of(paths.tunnelled(now, topology));
+        let mut parts = Vec::new();
+        for (part, seats) in unrelayed.iter_mut().enumerate() {
+            if topology.routes(part).is_empty() {
+                *seats = topology.parts[part].seats;
+            }
+            if !seats.is_empty() {
+                *seats -= receipts.seats(part, Presence::Heard);
+                // Relays still ask them, in case one has just gone back to UDP, but are not waited for.
+                self.flows[part].excuse(*seats);
+                parts.push(part);
+            }
+        }
+        receipts.unrelayed = unrelayed;
+        parts
+    }
+
+    pub(super) fn ask_unrelayed(&mut self, now: Time, paths: &Paths) {
+        let parts = self.direct.unrelayed.take();
+        let parts = parts.unwrap_or_else(|| self.choose_unrelayed(now, paths));
+        let (direct, receipts) = (&mut self.direct, &*self.receipts);
+        let topology = &*receipts.topology;
+        for &part in &parts {
+            let asked = direct.asked.get(&part).map(|it| it.receipts.seats).unwrap_or_default();
+            let due = (receipts.unrelayed[part] & receipts.seats(part, Presence::Unheard)) - asked;
+            let has_path = |&seat: &u8| paths.contact(topology.host(part, seat).0).is_some();
+            let due: Seats = due.iter().filter(has_path).collect();
+            if due.is_empty() {
+                continue;
+            }
+            let asked = direct.part((part, &self.flows[part]), topology, paths);
+            link(&mut asked.links, (part, due), topology, paths);
+            asked.receipts = Chore { seats: asked.receipts.seats | due, ..Chore::default() };
+            asked.has_collectors = asked.method == Method::OverLan && due.len() > MANY;
+            // They have no other way, and TCP takes 200 ms or more to repeat each packet that it loses.
+            (asked.asked_at, asked.heard_at) = (now, now + TUNING.long_patience);
+        }
+        direct.unrelayed = Some(parts);
+    }
+}
