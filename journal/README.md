@@ -33,6 +33,7 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [whose-word-excuses-silence](whose-word-excuses-silence.md) | No grace for a crowd, and a canary in each store | A fifth that is kept closed is `suspect` from its first minute, and honest openings stay `verified`. |
 | [receipts](receipts.md) | Every host answers, over a roll call | Two attacks that left 0 and 1 of 40 matches now end `suspect` or right, 860 times in 860 each. |
 | [exact-count](exact-count.md) | Counting receipts and saving every host's state, over scaling up a sample | 4,081 matches had read as 3,897 to 4,303. A saved answer grew from 64 KB to 72. |
+| [tunnels](tunnels.md) | Asking hosts with no UDP over HTTPS, outside the bound | Such hosts, and fleets with no relay, were never counted in a verified answer. |
 | [direct-path](direct-path.md) | Asking missing hosts without relays, up to the tolerance | Relays that hid a few matches left a `verified` 0, and now fail. |
 | [calling-hosts-that-are-down](calling-hosts-that-are-down.md) | Two calls, and counting the receipt in the reply | A hidden host that is just back was missed in 75 draws of 4,000, and now in none. |
 | [late-records](late-records.md) | A signed record beside the answer, which any querier can close | A host that is up to 10 s late is no longer lost. |

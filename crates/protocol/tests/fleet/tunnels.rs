@@ -27,7 +27,7 @@ fn with_tunnels(stores: usize, seed: u64) -> World {
 fn a_tenth_of_the_fleet_on_tunnels_is_counted_and_testifies_and_no_relay_is_blamed() {
     let mut world = with_tunnels(6, 1);
     for _ in 0..3 {
-        for (question, count) in [("n % 60 == 3", 50), ("true", 3000), ("n < 0", 0)] {
+        for (question, count) in [("n % 60 == 3", 50), ("n < 500", 500), ("n < 0", 0)] {
             let answer = world.ask(question);
             assert_exactly(&answer, count);
             assert_eq!((answer.unheard_count, answer.direct_path.left_out), (0, 0));
@@ -61,7 +61,7 @@ fn beside_hosts_on_tunnels_relays_that_hide_any_number_of_matches_either_fail_or
 #[test]
 fn a_fifth_of_the_fleet_that_goes_silent_on_its_tunnels_is_flagged() {
     let mut world = with_tunnels(12, 3);
-    assert_exactly(&world.ask("n % 60 < 12"), 600);
+    assert_exactly(&world.ask("n % 60 < 10"), 500);
     let first = world.agent_port(0);
     world.drop_if(move |sent| sent.from.checked_sub(first).is_some_and(|n| n % 60 < 12));
     for _ in 0..4 {

@@ -74,7 +74,8 @@ impl OpenSweep {
         // A witness may well take as long as its part's receipts have.
         let as_receipts =
             testimony.requested_at + flow.sample.unwrap_or_default() + 2 * TUNING.longest_pause;
-        (testimony.news_at + patience).min(last_moment).max(due_at + patience).max(as_receipts)
+        let until = if flow.has_tunnels { last_moment } else { testimony.news_at + patience };
+        until.min(last_moment).max(due_at + patience).max(as_receipts)
     }
 
     /// What a query waits for in one part, and until when.

@@ -72,6 +72,8 @@ pub struct Flow {
     /// names of their runs.
     unnamed: Seats,
     pub unnamed_until: Time,
+    /// Whether some of its hosts are on tunnels. TCP doubles its pause at each loss, so they may take seconds.
+    pub has_tunnels: bool,
     pub orders: Retry,
     pub carriers: Carriers,
     pub testimony: Testimony,
@@ -97,6 +99,7 @@ impl Flow {
             overdue: Seats::default(),
             unnamed: Seats::default(),
             unnamed_until: Time::default(),
+            has_tunnels: false,
             orders: Retry::default(),
             carriers: Carriers::default(),
             testimony: Testimony::default(),

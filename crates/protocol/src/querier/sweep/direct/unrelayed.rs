@@ -21,6 +21,7 @@ impl OpenSweep {
         let mut unrelayed = topology.seats_of(paths.tunnelled(now, topology));
         let mut parts = Vec::new();
         for (part, seats) in unrelayed.iter_mut().enumerate() {
+            self.flows[part].has_tunnels = !seats.is_empty();
             if topology.routes(part).is_empty() {
                 *seats = topology.parts[part].seats;
             }
@@ -52,8 +53,9 @@ impl OpenSweep {
             link(&mut asked.links, (part, due), topology, paths);
             asked.receipts = Chore { seats: asked.receipts.seats | due, ..Chore::default() };
             asked.has_collectors = asked.method == Method::OverLan && due.len() > MANY;
-            // They have no other way, and TCP takes 200 ms or more to repeat each packet that it loses.
-            (asked.asked_at, asked.heard_at) = (now, now + TUNING.long_patience);
+            // They have no other way, so they get more than the usual tries.
+            let patient = if self.flows[part].has_tunnels { self.terms.last_moment } else { now };
+            (asked.asked_at, asked.heard_at) = (now, patient.max(now + TUNING.long_patience));
         }
         direct.unrelayed = Some(parts);
     }
