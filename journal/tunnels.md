@@ -38,7 +38,26 @@ A tunnel is an address in IPv6's discard prefix. So lookups, hunts, farewells an
 
 ## Measured
 
-RESULTS
+`scripts/tcp-only` put eight real agents behind nftables and tinyproxy 1.11, which lost a share of their TCP each way. These are single runs of debug builds on a busy machine. With so few hosts, one that is missed makes an answer `suspect`.
+
+| Loss | Wait for a tunnel's receipt and witness | Verified, of 20 | With a querier killed, of 15 | Back on UDP after |
+|---|---|--:|--:|--:|
+| 20% | 1.4 s more than usual for the receipt | 6 | 14 | 10 s |
+| 20% | **Until the last moment** | 12 | 9 | 7 s |
+| 5% | **Until the last moment** | 20 | 15 | 11 s |
+
+**At 20% loss, tunnels miss far more than 1 host in 10,000.** The likely cause is that TCP doubles its pause at each loss, and all that follows waits. The longer wait is not shown to help: the two runs have 20 and 21 of 35 in all. It stays since nothing else can bring such a host. No verified answer had a wrong count.
+Linear timeouts for thin streams, or two tunnels that each carry every datagram, are the next things to try.
+
+`tallyproof-lab simulate --profile uneven --rate 50`, seed 0, tests the sweep's rules and not TCP: there a tunnel loses and repeats datagrams as UDP does.
+
+| Agents | `--tcp-only` | Verified | Wrong | Median and p99 wait | Running hosts unheard, in 10,000 |
+|--:|--:|--:|--:|--:|--:|
+| 20,000 | 0 | 40 of 40 | 0 | 1.34, 1.72 s | 0.08 |
+| 20,000 | 0.1 | 40 of 40 | 0 | 1.40, 2.74 s | 0.12 |
+| 400,000 | 0.1 | 20 of 20 | 0 | 2.74, 3.25 s | 0.07 |
+
+The share is of the stores. 400,000 was not run without tunnels, and 20 answers cannot show 99%. The longer tail is probably the wait for hosts that have crashed with a tunnel open.
 
 ## Not tested
 
