@@ -12,3 +12,6 @@ pub const PING_EVERY: Duration = Duration::from_secs(20);
 pub const LONGEST_SILENCE: Duration = Duration::from_secs(45);
 /// Each end's buffer for reading. A querier has one for every tunnel.
 pub const READ_BUFFER_BYTES: usize = 2048;
+/// A querier sends this to all the tunnels of a key, when that opens one beside another. A copy of the
+/// host may have done so.
+pub const BESIDE_ANOTHER: &[u8] = b"";

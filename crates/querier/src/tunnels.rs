@@ -8,6 +8,7 @@ use std::{io, mem};
 
 use bytes::Bytes;
 use rustix::process::{Resource, getrlimit};
+use tallyproof_api::tunnel::BESIDE_ANOTHER;
 use tallyproof_net::{Link, Waker};
 use tallyproof_protocol::Outbox;
 use tallyproof_protocol::wire::{tunnel_address, tunnel_owner};
@@ -18,7 +19,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 const MAX_TUNNELS: u64 = 65_536;
 /// A host's old tunnel may be dead, or be its clone's, which sweeps must hear to find it out. So both get
 /// what is sent, and a third takes the oldest's place.
-const PER_HOST: usize = 2;
+const PER_HOST: usize = 4;
 /// What may wait for one host, and from all of them. More is lost, as at a full socket.
 const MAX_LEAVING: usize = 64;
 const MAX_ARRIVED_BYTES: usize = 4 << 20;
@@ -62,7 +63,15 @@ impl Tunnels {
         let own = all.entry(agent).or_default();
         own.insert(0, sender);
         own.truncate(PER_HOST);
+        if own.len() > 1 {
+            own.iter().for_each(|it| _ = it.try_send(BESIDE_ANOTHER.into()));
+        }
         Some(Tunnel { agent, leaving, tunnels: self.clone(), _place })
+    }
+
+    /// How many hosts have a tunnel, and how many more tunnels there is room for.
+    pub fn hosts_and_room(&self) -> [usize; 2] {
+        [lock(&self.leaving).len(), self.places.available_permits()]
     }
 }
 

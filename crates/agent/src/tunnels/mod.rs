@@ -8,6 +8,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Instant;
 
+use tallyproof_api::tunnel::BESIDE_ANOTHER;
 use tallyproof_daemon::background_fetch::Caller;
 use tallyproof_net::{Link, Waker};
 use tallyproof_protocol::wire::{Frame, FromAgent, Kind};
@@ -27,6 +28,8 @@ pub struct HostLink {
     tunnels: Vec<Tunnel>,
     /// What has come by UDP from queriers that have a tunnel.
     strays: Vec<(SocketAddr, Vec<u8>)>,
+    /// Whether a querier has said that this key has a further tunnel.
+    is_beside_another: bool,
 }
 
 struct Tunnel {
@@ -38,7 +41,7 @@ struct Tunnel {
 
 impl HostLink {
     pub fn new(udp: LanLink, waker: Waker) -> Self {
-        Self { udp, waker, tunnels: Vec::new(), strays: Vec::new() }
+        Self { udp, waker, tunnels: Vec::new(), strays: Vec::new(), is_beside_another: false }
     }
 
     /// For use with a new [`Agent`], which may have another ID.
@@ -52,7 +55,7 @@ impl HostLink {
         if self.strays.drain(..).any(|(from, bytes)| agent.is_reply_to_knock(from, &bytes)) {
             tracing::info!("UDP works again, so the tunnels are closed");
             self.tunnels.clear();
-            agent.knock_again(now);
+            agent.set_tunnelled(now, false);
         } else if self.tunnels.is_empty() && agent.is_without_udp() {
             tracing::warn!("nobody replies by UDP, so this host will be asked over HTTPS");
             let start = |url| {
@@ -60,20 +63,23 @@ impl HostLink {
                 let pump = pump.inspect_err(|it| tracing::warn!("cannot start a tunnel: {it}"));
                 Some(Tunnel { pump: pump.ok()?, querier: None, address: None })
             };
-            self.tunnels = (0..caller.queriers.len()).filter_map(start).collect();
+            self.tunnels = (0..caller.queriers.len()).flat_map(|it| vec![it; std::env::var("X_LANES").map_or(1, |it| it.parse().unwrap())]).filter_map(start).collect();
+        }
+        if std::mem::take(&mut self.is_beside_another) {
+            agent.note_second_address(now);
         }
         for tunnel in &mut self.tunnels {
             let address = tunnel.querier.and_then(|it| agent.querier_address(it));
             if std::mem::replace(&mut tunnel.address, address) != address {
-                agent.knock_again(now);
+                agent.set_tunnelled(now, true);
             }
         }
     }
 }
 
-fn leading_to(tunnels: &[Tunnel], address: SocketAddr) -> Option<&Tunnel> {
+fn leading_to(tunnels: &[Tunnel], address: SocketAddr) -> impl Iterator<Item = &Tunnel> {
     let plain = |it: SocketAddr| (it.ip().to_canonical(), it.port());
-    tunnels.iter().find(|it| it.address.map(plain) == Some(plain(address)))
+    tunnels.iter().filter(move |it| it.address.map(plain) == Some(plain(address)))
 }
 
 fn is_knock(datagram: &[u8]) -> bool {
@@ -88,10 +94,10 @@ impl Link for HostLink {
         }
         let mut by_udp = Outbox::default();
         for datagram in outbox.iter() {
-            let tunnel = leading_to(&self.tunnels, datagram.to);
-            // TCP repeats what it loses, so one copy is enough.
-            tunnel.inspect(|it| it.pump.send(datagram.bytes));
-            if tunnel.is_none() || is_knock(datagram.bytes) {
+            let tunnels = || leading_to(&self.tunnels, datagram.to);
+            // TCP repeats what it loses, so one copy on each is enough.
+            tunnels().for_each(|it| it.pump.send(datagram.bytes));
+            if tunnels().next().is_none() || is_knock(datagram.bytes) {
                 by_udp.push(datagram.to, datagram.bytes, datagram.copies);
             }
         }
@@ -103,8 +109,8 @@ impl Link for HostLink {
         until: Option<Instant>,
         each: &mut dyn FnMut(SocketAddr, &[u8]),
     ) -> io::Result<()> {
-        let Self { udp, tunnels, strays, .. } = self;
-        udp.receive(until, &mut |from, bytes| match leading_to(tunnels, from) {
+        let Self { udp, tunnels, strays, is_beside_another, .. } = self;
+        udp.receive(until, &mut |from, bytes| match leading_to(tunnels, from).next() {
             None => each(from, bytes),
             Some(_) => strays.extend((strays.len() < MAX_STRAYS).then(|| (from, bytes.into()))),
         })?;
@@ -112,6 +118,7 @@ impl Link for HostLink {
             for news in tunnel.pump.news.try_iter() {
                 match news {
                     News::Opened(querier) => tunnel.querier = Some(querier),
+                    News::Datagram(bytes) if bytes == BESIDE_ANOTHER => *is_beside_another = true,
                     News::Datagram(bytes) => {
                         tunnel.address.into_iter().for_each(|it| each(it, &bytes))
                     }

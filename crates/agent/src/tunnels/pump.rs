@@ -104,6 +104,7 @@ impl Thread {
     /// `Ok` once the tunnel is no longer wanted.
     fn carry(&self, mut socket: TunnelSocket) -> Result<()> {
         socket.get_ref().sock.set_nonblocking(true)?;
+        socket2::SockRef::from(&socket.get_ref().sock).set_tcp_thin_linear_timeouts(std::env::var("X_THIN").is_ok()).ok();
         let (mut heard_at, mut ping_at) = (Instant::now(), Instant::now() + PING_EVERY);
         loop {
             while let Some(message) = unless_blocked(socket.read())? {

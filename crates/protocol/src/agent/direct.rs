@@ -51,6 +51,7 @@ pub struct DirectPaths {
     /// Of its store.
     seats: u32,
     pub checks: SweepChecks,
+    pub are_tunnelled: bool,
     rng: SmallRng,
 }
 
@@ -63,6 +64,15 @@ struct Path {
     /// `None` until the querier has replied, and once it has stopped.
     round_trip_ms: Option<u16>,
     opening: Option<Opening>,
+}
+
+/// What a querier's reply has shown.
+#[derive(Clone, Copy)]
+pub enum Knocked {
+    Nothing,
+    Open,
+    /// The path was open, and the querier now has another address for this key.
+    Moved,
 }
 
 /// A wait for the querier's reply.
@@ -94,6 +104,7 @@ impl DirectPaths {
             unsettled: 0,
             seats,
             checks,
+            are_tunnelled: false,
             rng: SmallRng::seed_from_u64(!seed),
         }
     }
@@ -134,7 +145,15 @@ impl DirectPaths {
     }
 
     pub fn leads_to(&self, address: SocketAddr) -> bool {
-        self.paths.iter().any(|it| is_same(it.address, address))
+        self.position(address).is_some()
+    }
+
+    pub fn position(&self, address: SocketAddr) -> Option<usize> {
+        self.paths.iter().position(|it| is_same(it.address, address))
+    }
+
+    pub fn is_any_open(&self) -> bool {
+        self.paths.iter().any(|it| it.round_trip_ms.is_some())
     }
 
     /// Whether every querier has replied, or has been sent enough knocks to have had one.
@@ -147,8 +166,7 @@ impl DirectPaths {
 
     /// Whether no querier has replied, though each has had its knocks.
     pub fn are_all_silent(&self) -> bool {
-        let is_silent = |it: &Path| it.round_trip_ms.is_none();
-        !self.paths.is_empty() && self.paths.iter().all(is_silent) && self.have_been_tried()
+        !self.paths.is_empty() && !self.is_any_open() && self.have_been_tried()
     }
 
     pub fn has_nonce(&self, address: SocketAddr, nonce: u32) -> bool {
@@ -222,23 +240,33 @@ impl DirectPaths {
 
     /// Takes a querier's reply. One with a cookie says that it has another address for this agent, and
     /// wants the knock again.
-    pub fn take_reply(&mut self, now: Time, from: SocketAddr, nonce: u32, cookie: Option<Mac>) {
-        let Some(path) = self.paths.iter_mut().find(|it| is_same(it.address, from)) else { return };
+    pub fn take_reply(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        nonce: u32,
+        cookie: Option<Mac>,
+    ) -> Knocked {
+        let Some(path) = self.paths.iter_mut().find(|it| is_same(it.address, from)) else {
+            return Knocked::Nothing;
+        };
         let earlier_ms = path.nonce.wrapping_sub(nonce);
         if earlier_ms > path.opening.map_or(0, |it| it.span_ms.into()) {
-            return;
+            return Knocked::Nothing;
         }
         match (cookie, path.opening) {
-            (Some(_), _) if cookie == path.cookie => {}
+            (Some(_), _) if cookie == path.cookie => Knocked::Nothing,
             (Some(_), _) => {
-                (path.nonce, path.cookie, path.opening) = (nonce, cookie, Opening::at(now))
+                (path.nonce, path.cookie, path.opening) = (nonce, cookie, Opening::at(now));
+                path.round_trip_ms.map_or(Knocked::Nothing, |_| Knocked::Moved)
             }
             (None, Some(Opening { sent_at, .. })) => {
                 let trip_ms = (now - sent_at).as_millis() + u128::from(earlier_ms);
                 path.round_trip_ms = Some(trip_ms.try_into().unwrap_or(u16::MAX));
                 (path.nonce, path.cookie, path.opening) = (path.nonce.wrapping_add(1), None, None);
+                Knocked::Open
             }
-            (None, None) => {}
+            (None, None) => Knocked::Nothing,
         }
     }
 

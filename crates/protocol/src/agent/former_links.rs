@@ -4,9 +4,9 @@
 //! there too, often enough to keep its NAT open.
 
 use rand::RngExt;
-use tallyproof_registry::{AgentId, MAX_PATHS, Neighbour, RelayId};
+use tallyproof_registry::{AgentId, Neighbour, RelayId};
 
-use super::{Agent, uplink::Uplink};
+use super::{Agent, twins::Way, uplink::Uplink};
 use crate::{
     Outbox, Time,
     tuning::TUNING,
@@ -57,7 +57,7 @@ impl Agent {
         let at = self.former.as_ref()?.links.iter().position(|(agent, link)| {
             agent.0 == frame.id && link.relay.relay == relay && link.key.verifies(frame)
         })?;
-        if let Some(reply) = self.twins().take(now, MAX_PATHS + at, greeting) {
+        if let Some(reply) = self.twins().take(now, Way::FormerRelay(at), greeting) {
             let (agent, link) = &self.former.as_ref()?.links[at];
             link.send(*agent, &FromAgent::Greeting(reply), TUNING.copies, out);
         }

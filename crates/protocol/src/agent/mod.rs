@@ -5,6 +5,7 @@ mod allowance;
 mod cache;
 mod content;
 mod direct;
+mod direct_greetings;
 mod former_links;
 mod keyring;
 mod open;
@@ -338,9 +339,14 @@ impl Agent {
         let key = self.keyring.iter().find(|held| held.direct.verifies(frame))?.direct;
         match frame.peek()? {
             ToAgent::Knocked { nonce, cookie } => {
-                self.direct.take_reply(now, from, nonce, cookie);
+                let knocked = self.direct.take_reply(now, from, nonce, cookie);
+                self.follow_knock(now, (from, key), knocked, out);
                 self.set_timer();
                 Some(())
+            }
+            ToAgent::Greeting { greeting, .. } => {
+                self.take_direct_greeting(now, (from, key), greeting, out);
+                None
             }
             ToAgent::Queriers { registry_version, addresses } => {
                 self.direct.follow(now, registry_version, &addresses);

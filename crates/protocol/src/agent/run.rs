@@ -3,7 +3,7 @@
 
 use std::{net::SocketAddr, time::Duration};
 
-use super::{Agent, next_idle, twins::Twins};
+use super::{Agent, next_idle, twins::{Twins, Way}};
 use crate::{
     Node, Outbox, Time,
     replay_window::ReplayWindow,
@@ -137,11 +137,13 @@ impl Agent {
 
     pub(super) fn greet(&mut self, now: Time, out: &mut Outbox) -> Option<()> {
         self.keep_former_links_open(now, out);
-        let (has_a_link, twins) = (self.has_a_link(), self.run.twins.as_mut()?);
-        let greeting = FromAgent::Greeting(twins.greet(now, has_a_link)?);
+        let (has_a_link, twins) = (self.can_be_greeted(), self.run.twins.as_mut()?);
+        let greeting = twins.greet(now, has_a_link)?;
         if self.run.leave == Leave::Held {
             twins.rest();
         }
+        self.greet_queriers(greeting, out);
+        let greeting = FromAgent::Greeting(greeting);
         for uplink in &self.uplinks {
             uplink.send(self.credentials.agent, &greeting, TUNING.copies, out);
         }
@@ -149,11 +151,16 @@ impl Agent {
         Some(())
     }
 
-    /// A copy that has been running meanwhile may not greet again for a long pause.
+    /// The greeting for a link that has come up. A copy that has been running meanwhile may not greet
+    /// again for a long pause.
+    pub(super) fn open_greetings(&mut self, now: Time) -> Option<Greeting> {
+        let twins = self.run.twins.as_mut()?;
+        twins.greet_soon(now);
+        Some(twins.opening())
+    }
+
     pub(super) fn greet_over_new_link(&mut self, now: Time, uplink: usize, out: &mut Outbox) {
-        if let Some(twins) = &mut self.run.twins {
-            twins.greet_soon(now);
-            let greeting = FromAgent::Greeting(twins.opening());
+        if let Some(greeting) = self.open_greetings(now).map(FromAgent::Greeting) {
             self.uplinks[uplink].send(self.credentials.agent, &greeting, TUNING.copies, out);
         }
     }
@@ -164,7 +171,7 @@ impl Agent {
         (uplink, greeting): (usize, Greeting),
         out: &mut Outbox,
     ) {
-        if let Some(reply) = self.twins().take(now, uplink, greeting) {
+        if let Some(reply) = self.twins().take(now, Way::Relay(uplink), greeting) {
             let reply = FromAgent::Greeting(reply);
             self.uplinks[uplink].send(self.credentials.agent, &reply, TUNING.copies, out);
         }

@@ -30,7 +30,9 @@ impl Agent {
     }
 
     /// Tells the queriers soon that its datagrams now take another way.
-    pub fn knock_again(&mut self, now: Time) {
+    pub fn set_tunnelled(&mut self, now: Time, is_tunnelled: bool) {
+        self.direct.are_tunnelled = is_tunnelled;
         self.direct.reopen_soon(now);
+        self.set_timer();
     }
 }

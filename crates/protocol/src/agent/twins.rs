@@ -1,11 +1,11 @@
-//! How two runs with one key find each other through a relay, which can drop what they say but
-//! cannot make it up.
+//! How two runs with one key find each other through a relay or a querier, which can drop what
+//! they say but cannot make it up.
 //!
 //! One run sends a challenge, the other echoes it with one of its own, and the first echoes that.
 //! Each greeting has a MAC that only the host's key can make. A challenge is accepted once, so a
 //! recording shows nothing, and the runs of a host that merely restarts never meet.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use constant_time_eq::constant_time_eq;
 use tallyproof_registry::SecretKey;
@@ -22,8 +22,16 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(20);
 const PAUSE_WHILE_UNKNOWN: Duration = Duration::from_secs(2);
 /// A twin is taken to be gone once it has missed this many greetings.
 const MISSED_WHEN_GONE: u32 = 5;
-/// Recordings get no more than one reply through each relay in this time.
+/// Recordings get no more than one reply by each way in this time.
 const REPLY_GAP: Duration = Duration::from_millis(200);
+
+/// How a greeting came. Each has a position in the agent's list of such links.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Way {
+    Relay(usize),
+    FormerRelay(usize),
+    Querier(usize),
+}
 
 pub struct Twins {
     key: LinkKey,
@@ -41,8 +49,7 @@ pub struct Twins {
     doubt: Duration,
     /// When that was last brought up to date.
     counted_at: Time,
-    /// By uplink, and then by former link.
-    may_reply_at: Vec<Time>,
+    may_reply_at: BTreeMap<Way, Time>,
 }
 
 impl Twins {
@@ -93,7 +100,7 @@ impl Twins {
         self.greet_at = self.greet_at.filter(|_| self.is_in_doubt());
     }
 
-    /// The greeting to send through every relay, if one is due.
+    /// The greeting to send by every way, if one is due.
     pub fn greet(&mut self, now: Time, has_a_link: bool) -> Option<Greeting> {
         self.greet_at.filter(|&at| at <= now)?;
         let elapsed = now - std::mem::replace(&mut self.counted_at, now);
@@ -114,8 +121,8 @@ impl Twins {
         self.greeting(Some(self.challenge()), None)
     }
 
-    /// Returns the reply to send back through the same uplink.
-    pub fn take(&mut self, now: Time, uplink: usize, greeting: Greeting) -> Option<Greeting> {
+    /// Returns the reply to send back the same way.
+    pub fn take(&mut self, now: Time, way: Way, greeting: Greeting) -> Option<Greeting> {
         let Greeting { run, challenge, echo, mac } = greeting;
         (run != self.run && constant_time_eq(&mac, &self.mac(run, challenge, echo)))
             .then_some(())?;
@@ -124,9 +131,8 @@ impl Twins {
             self.twin = Some((run, now + self.longest_pause * MISSED_WHEN_GONE));
             self.doubt(now);
         }
-        self.may_reply_at.resize(self.may_reply_at.len().max(uplink + 1), Time::default());
-        challenge.filter(|_| self.may_reply_at[uplink] <= now)?;
-        self.may_reply_at[uplink] = now + REPLY_GAP;
+        challenge.filter(|_| self.may_reply_at.get(&way).is_none_or(|&at| at <= now))?;
+        self.may_reply_at.insert(way, now + REPLY_GAP);
         Some(self.greeting(echo.is_none().then(|| self.challenge()), challenge))
     }
 
@@ -160,7 +166,7 @@ mod tests {
     fn meet(now: Time, first: &mut Twins, second: &mut Twins) -> Vec<Greeting> {
         first.greet_at_once(now);
         let (mut said, mut turns) = (Vec::from_iter(first.greet(now, true)), [second, first]);
-        while let Some(reply) = turns[0].take(now, 0, *said.last().unwrap()) {
+        while let Some(reply) = turns[0].take(now, Way::Relay(0), *said.last().unwrap()) {
             said.push(reply);
             turns.reverse();
         }
@@ -187,9 +193,9 @@ mod tests {
             // The relay plays back all that it has, and all that this draws out.
             for second in 200..300 {
                 let greeting = known[second as usize % known.len()];
-                known.extend(target.take(at(second), 0, greeting));
+                known.extend(target.take(at(second), Way::Relay(0), greeting));
                 let renamed = Greeting { run: 5, echo: Some(target.challenge()), ..greeting };
-                assert_eq!(target.take(at(second), 1, renamed), None);
+                assert_eq!(target.take(at(second), Way::Relay(1), renamed), None);
                 assert_eq!(target.twin(at(second)), None);
             }
             meet(at(300), &mut run_of(2, 5), &mut target);

@@ -9,6 +9,7 @@ mod blame;
 mod cores;
 mod coverage;
 mod fleet_state;
+mod greetings;
 mod health;
 mod late;
 mod lookup;
@@ -595,6 +596,12 @@ impl Querier {
             self.paths.take_knock(now, (agent, &key, from), knock, out);
             self.expect_if_away(now, agent);
             self.tell_of_moves((agent, &key, from), frame.peek::<(FromAgent, _)>()?.1, out);
+            return Some(());
+        }
+        if let FromAgent::Greeting(greeting) = message {
+            let key = self.topology.direct_key(agent).filter(|it| it.verifies(frame))?;
+            let path = self.direct_address(agent);
+            self.paths.greetings.pass_on(now, (agent, &key, from), (path, greeting), out);
             return Some(());
         }
         self.take_for_lookup(now, frame, &message);

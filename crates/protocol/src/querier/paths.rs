@@ -11,6 +11,7 @@ use tallyproof_registry::{AgentId, StoreId};
 
 use super::{
     Querier, Scope, Topology,
+    greetings::Greetings,
     receipts::{Presence, Receipts},
 };
 use crate::{
@@ -57,6 +58,7 @@ pub struct Paths {
     down: BTreeMap<AgentId, Option<Time>>,
     /// The hosts whose latest knock came by a tunnel.
     tunnelled: BTreeSet<AgentId>,
+    pub greetings: Greetings,
     first_knock_at: Option<Time>,
     /// See [`Querier::lose_paths`].
     were_lost: bool,
@@ -128,6 +130,7 @@ impl Paths {
             second_guesses,
             down,
             tunnelled: BTreeSet::new(),
+            greetings: Greetings::default(),
             first_knock_at: None,
             were_lost: false,
             budgets: HashMap::new(),
@@ -169,6 +172,7 @@ impl Paths {
             Some(_) => self.tunnelled.insert(agent),
             None => self.tunnelled.remove(&agent),
         };
+        known.into_iter().for_each(|it| self.greetings.note(now, agent, Some(address), it.address));
         self.changes += u64::from(known != Some(contact));
         if wants_reply {
             reply(None);

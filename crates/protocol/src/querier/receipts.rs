@@ -268,7 +268,7 @@ impl Receipts {
         self.with_leave.get(agent.index()).copied().unwrap_or(0)
     }
 
-    fn is_with_leave(&self, agent: AgentId, run: u32) -> bool {
+    pub fn is_with_leave(&self, agent: AgentId, run: u32) -> bool {
         run == self.run_with_leave(agent) || self.with_leave_now.get(agent.index()) == Some(&run)
     }
 

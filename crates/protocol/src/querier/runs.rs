@@ -34,10 +34,12 @@ impl Runs {
         let new = receipts.with_other_runs().filter(|&it| runs_noted.insert(it));
         let strays =
             new.filter(|&it| !receipts.has_leave(it) && !receipts.may_have_lost_leave_of(it));
-        for agent in strays {
-            let latest = self.strays.entry((agent, receipts.run(agent))).or_insert(started_at);
-            *latest = (*latest).max(started_at);
-        }
+        strays.for_each(|agent| self.note_stray((agent, receipts.run(agent)), started_at));
+    }
+
+    pub fn note_stray(&mut self, stray: (AgentId, u32), started_at: Time) {
+        let latest = self.strays.entry(stray).or_insert(started_at);
+        *latest = (*latest).max(started_at);
     }
 }
 

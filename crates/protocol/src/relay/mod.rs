@@ -19,6 +19,7 @@ use std::{cmp::Reverse, collections::VecDeque, net::SocketAddr};
 use tallyproof_registry::{AgentId, RelayId, RelayView, SecretKey};
 use tallyproof_sketch::Serial;
 
+pub(crate) use self::elsewhere::Elsewhere;
 pub use self::stores::Contact;
 pub(crate) use self::{
     budget::Budget,

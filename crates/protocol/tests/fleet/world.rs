@@ -420,7 +420,7 @@ impl World {
     fn start_new_agents(&mut self) {
         let first = self.agents.len();
         (first..self.registry.agents.len()).for_each(|n| self.agents.push(self.new_agent(n)));
-        while !self.agents[first..].iter().all(Agent::is_linked) {
+        while !self.agents[first..].iter().all(|it| it.is_linked() || self.relays.is_empty()) {
             self.pass(ms(50));
         }
     }

@@ -243,6 +243,7 @@ fn leave_the_copy_relays(rig: &Rig, relays: usize) {
     let mut identity = rig.identity("copy/credentials.json");
     let lost = &mut identity.credentials.store_config.relays[relays..];
     lost.iter_mut().for_each(|it| it.address.set_port(9));
+    identity.credentials.store_config.direct.clear();
     configure(rig, "copy", |it| _ = fs::remove_file(it.data_dir.join("identity.json")));
     fs::write(rig.path("copy/credentials.json"), serde_json::to_vec(&identity).unwrap()).unwrap();
 }

@@ -4,6 +4,7 @@
 //! a fallback with a bound: it asks no more hosts at a time than may be unheard in a verified answer. So
 //! relays that hide few hosts fail, and relays that hide many are flagged.
 
+mod second_runs;
 mod unrelayed;
 
 use std::{
@@ -65,6 +66,7 @@ pub struct Direct {
     left_out: Vec<(usize, usize)>,
     /// The parts that have [`unrelayed`] hosts, once those have been chosen.
     unrelayed: Option<Vec<usize>>,
+    pub second_runs: second_runs::SecondRuns,
     canaries: Canaries,
     /// The hosts that are down and have yet to be called a second time, and when that is due. `None`
     /// until they have been called.
@@ -125,6 +127,7 @@ impl Direct {
             waits: Vec::new(),
             left_out: Vec::new(),
             unrelayed: None,
+            second_runs: <_>::default(),
             canaries: Canaries::default(),
             recall: None,
         }

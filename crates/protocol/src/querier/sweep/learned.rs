@@ -48,6 +48,7 @@ impl OpenSweep {
     /// Call it before the sweep is dropped.
     pub fn note_strays(&mut self, runs: &mut Runs) {
         runs.note_strays((&self.receipts, self.started_at), &mut self.runs_noted);
+        self.direct.second_runs.take().for_each(|it| runs.note_stray(it, self.started_at));
     }
 
     fn better_primaries(&self) -> impl Iterator<Item = (PartId, RelayId)> {

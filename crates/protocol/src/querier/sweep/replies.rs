@@ -30,6 +30,7 @@ impl OpenSweep {
                     let Some(part) = topology.part_index(part) else { continue };
                     let is_ordered = self.flows[part].phase != Phase::Unasked;
                     if is_ordered && topology.routes(part).contains(&route) {
+                        self.look_for_second_runs(part, &route, &aggregate);
                         let arrival = Arrival { at, route, readings, aggregate };
                         self.arrivals.push(part, arrival);
                     }

@@ -74,6 +74,9 @@ pub async fn render(app: &AppState, secret: &str) -> String {
     gauge("ledger_disk_bytes", "The size of the data directory.", ledger.disk_bytes);
     gauge("questions_in_flight", "Questions being collected.", app.admission.in_flight() as u64);
 
+    let [tunnelled, room] = app.tunnels.hosts_and_room();
+    gauge("tunnelled_hosts", "Hosts with no UDP that have a tunnel to here.", tunnelled as u64);
+    gauge("tunnel_room", "How many more tunnels this querier would take.", room as u64);
     let open = Opts::new("https_connections", "Open now, by what they have shown.");
     let open = register(&gauges, IntGaugeVec::new(open, &["pool"]));
     let evicted = Opts::new("https_evictions_total", "Connections closed to make room.");
