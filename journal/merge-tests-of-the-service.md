@@ -12,7 +12,7 @@ The leader no longer sweeps, and trials are gone ([takeover.md](takeover.md)). A
 | `a_question_is_answered_even_if_its_leader_is_lost_for_good_late_in_an_outage`, expected to fail | `an_outage_is_reported_by_a_successor_that_resumed_the_sweep_late`, and `an_outage_is_reported_however_late_in_the_question_its_sweeper_is_lost` | Both pass. A sweep that starts afresh so late still blames nobody. |
 | `what_a_leader_found_before_it_gave_way_is_not_replaced_by_a_verified_answer`, expected to fail | `a_second_verified_does_not_replace_a_first_suspect_that_had_its_time` | No sweeper disowns an answer. |
 
-## `querier/src/asking/handover.rs`
+## `asking/src/handover.rs`
 
 Its twenty tests went with the trials. Their successors are in `protocol/src/succession/tests.rs`.
 

@@ -13,7 +13,7 @@ Now [the sweeper is chosen apart from the leader](takeover.md). Its copy can be 
 3. **If the sync fails, nothing is verified or saved** ([no-majority.md](no-majority.md)). That holds for a querier that sweeps for itself too.
 4. **What the sync brings can only widen the answer.** What cannot be corrected afterwards has the question asked again, or, with under a second left, refused.
 
-The sync runs beside the sweep, so it costs an answer nothing unless the ledger has no leader. [`standing.rs`](../crates/querier/src/asking/standing.rs) has the code.
+The sync runs beside the sweep, so it costs an answer nothing unless the ledger has no leader. [`standing.rs`](../crates/asking/src/standing.rs) has the code.
 
 ## Every input, and how it comes
 

@@ -8,7 +8,7 @@
 
 **Fix.** A querier that is out of touch counts switched-off and away hosts as unheard. It keeps every sign that a host is running until the ledger has it. An agent may have reached no querier at all, so it now repeats its notice within 1 to 60 s, by the size of the fleet. After an outage of 10 s or more, the leader sets earlier leases aside for that long. So does any querier that was out of touch and sweeps: leaving that to the leader lost a race with a question that spanned the election.
 
-**Test.** `hosts_that_opened_while_there_was_no_majority_do_not_pass_for_switched_off` in `crates/tallyproof/tests/fleet/out_of_touch.rs`, and `leases_are_in_doubt_after_an_outage_and_not_after_an_election` in `crates/querier/src/asking/standing.rs`.
+**Test.** `hosts_that_opened_while_there_was_no_majority_do_not_pass_for_switched_off` in `crates/tallyproof/tests/fleet/out_of_touch.rs`, and `leases_are_in_doubt_after_an_outage_and_not_after_an_election` in `crates/asking/src/standing.rs`.
 
 **Cost.** While many hosts are off, answers are `suspect` for as long as there is no majority. They stay so after a long outage, or a restart of all the queriers: for 2 s at 1,000 hosts, and for up to 76 s above 60,000. A new table, `settling`, passes that on to the next leader.
 

@@ -17,7 +17,7 @@ At first the doubt lapsed for the one question in progress as the leader began t
 
 **Why no fix is possible.** What is left is a copy from which nothing has reached any querier, and which some relay has not shown to the original. The original and the queriers then receive exactly what they would if there were no copy and the other relays lied. There the right answer is "no", and believing them would let one relay fail a whole store unblamed. After an outage of all the queriers, that lasts until the copy's next call. A copy cannot know that it is one, so every agent that started in the outage must call as soon. That may be all 400,000, which is already 6,700 signed calls a second when spread over a minute. For the same reason the cost cannot be nil: until it has called, a host that started in the outage has seen just what a copy would.
 
-**Test.** `a_new_leader_doubts_a_host_whose_copy_was_waiting_to_start`, `a_host_whose_copy_starts_while_there_is_no_majority_is_in_doubt`, `the_next_leader_doubts_a_host_whose_copy_asked_only_during_an_outage`, `a_copy_that_reaches_no_querier_never_says_no_for_its_original`, `a_host_stops_saying_no_once_all_its_relays_have_shown_it_a_copy` and `a_copy_that_started_in_an_outage_is_found_after_it_and_hosts_that_restarted_are_counted` in `crates/tallyproof/tests/fleet/clones.rs`, and the unit tests in `crates/querier/src/fleet/clones/`, `crates/agent/src/notices.rs` and `crates/protocol/src/agent/uplink.rs`. `the_match_of_a_copy_that_reaches_no_querier_and_only_one_relay_is_not_missed` is expected to fail. The roll call has `queriers_that_come_back_to_a_large_fleet_call_on_an_agent_that_started_without_leave` in `crates/lab/tests/interface/real_agent.rs`.
+**Test.** `a_new_leader_doubts_a_host_whose_copy_was_waiting_to_start`, `a_host_whose_copy_starts_while_there_is_no_majority_is_in_doubt`, `the_next_leader_doubts_a_host_whose_copy_asked_only_during_an_outage`, `a_copy_that_reaches_no_querier_never_says_no_for_its_original`, `a_host_stops_saying_no_once_all_its_relays_have_shown_it_a_copy` and `a_copy_that_started_in_an_outage_is_found_after_it_and_hosts_that_restarted_are_counted` in `crates/tallyproof/tests/fleet/clones.rs`, and the unit tests in `crates/membership/src/clones/`, `crates/agent/src/notices.rs` and `crates/protocol/src/agent/uplink.rs`. `the_match_of_a_copy_that_reaches_no_querier_and_only_one_relay_is_not_missed` is expected to fail. The roll call has `queriers_that_come_back_to_a_large_fleet_call_on_an_agent_that_started_without_leave` in `crates/lab/tests/interface/real_agent.rs`.
 
 **Cost.** A host that starts during an outage fails the questions that it does not match until it is called on: two sweeps and a second after the outage, and a second more for each 2,000 hosts that are unchecked or unheard, but never over 75 s. If most of a question's scope does, the answer is `incomplete`. One that had crashed is in doubt meanwhile, and then silent for about 40 s. A host that has run for a minute with no querier sweeping pays neither. Up to seven more sweeps after an outage. A new table, `newcomers`, and `?unchecked=true` on a notice. Agents of earlier releases fail a roll call, which only spreads the calls more. Until the leader is upgraded, other queriers cannot put a waiting agent to it.
 

@@ -10,7 +10,7 @@
 The work is done in slices on two to six other threads, at which askers take turns. If the registry changes while the question is queued, only the new hosts are looked at, for up to 50,000 steps. Any beyond that stay in scope.
 The check for misspelt names also goes through every host, so it runs only for a question that was admitted, and takes one look-up a host.
 
-**Test.** `the_whole_fleet_shares_one_budget_for_a_scope` in `crates/protocol/tests/fleet/scopes.rs`, and `costly_scopes_hold_up_neither_the_protocols_thread_nor_another_asker` in `crates/querier/src/overlay.rs`.
+**Test.** `the_whole_fleet_shares_one_budget_for_a_scope` in `crates/protocol/tests/fleet/scopes.rs`, and `costly_scopes_hold_up_neither_the_protocols_thread_nor_another_asker` in `crates/overlay/src/lib.rs`.
 
 **Cost.** A question of over 500 steps a host is refused at 400,000 hosts. One whose scope is not ready in half of its time gets a 429. A question that is forwarded to the leader now names its asker, so a querier of 0.2.0 under a newer leader sweeps for itself.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The thread goes back to its socket after a millisecond of commands. All who wait for the fleet's health, or for who was last heard, share the next read, and such reads are 25 ms apart. So they do not pile up ahead of questions, and nobody gets a value from before they asked.
 
-**Test.** `the_socket_is_read_while_commands_are_waiting` and `callers_who_wait_together_share_a_read_and_none_gets_an_old_one` in `crates/querier/src/overlay.rs`. Both hold the thread until their commands are queued, so neither races.
+**Test.** `the_socket_is_read_while_commands_are_waiting` and `callers_who_wait_together_share_a_read_and_none_gets_an_old_one` in `crates/overlay/src/lib.rs`. Both hold the thread until their commands are queued, so neither races.
 
 **Cost.** Such a read may wait 25 ms.
 

@@ -12,4 +12,4 @@
 
 **Cost.** An edit during a call repeats that call, under the same ID.
 
-**Checked.** A monitor that could not recover, but whose count was no longer above its threshold, still never told its new webhook. It now sends `firing` once, saying that more than `above` may match: `a_new_webhook_hears_once_of_an_alarm_that_can_be_neither_repeated_nor_ended` in `crates/querier/src/monitors/state.rs`.
+**Checked.** A monitor that could not recover, but whose count was no longer above its threshold, still never told its new webhook. It now sends `firing` once, saying that more than `above` may match: `a_new_webhook_hears_once_of_an_alarm_that_can_be_neither_repeated_nor_ended` in `crates/monitors/src/state.rs`.

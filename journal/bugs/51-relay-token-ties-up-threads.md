@@ -8,7 +8,7 @@
 
 **Fix.** A caller may hold 8 such threads, on any route, and the thread itself holds the permit. A request that ends while it waits starts nothing. All look-ups together may hold 64, and more get a 429.
 
-**Test.** `names_that_never_resolve_keep_no_other_token_from_a_thread` in `crates/querier/src/fleet/relay_addresses.rs`.
+**Test.** `names_that_never_resolve_keep_no_other_token_from_a_thread` in `crates/membership/src/relay_addresses.rs`.
 
 **Cost.** Relays that share a token with names that hang are slow to enrol.
 

@@ -9,7 +9,7 @@
 **Fix.** One layer runs every request, and holds its caller to a share: requests in progress, processor time by the thread's own clock, threads, unread bytes and changes. A caller waits behind its own requests, and then gets a 429. Its questions have a share of their own. Only a large reply to a `GET` is ever dropped. A connection that takes nothing for a minute is closed.
 At first every request of a caller passed one lock in turn. On a starved machine that alone took a burst of questions over a second, and a querier that was cut off then said 429. Now only a request that is held back queues, and such a querier says 503.
 
-**Test.** `a_caller_that_leaves_its_replies_unread_gets_no_more_large_ones_and_others_still_do` in `crates/querier/src/http/shares.rs`, and those in `crates/querier/src/callers.rs`.
+**Test.** `a_caller_that_leaves_its_replies_unread_gets_no_more_large_ones_and_others_still_do` in `crates/querier/src/http/shares.rs`, and those in `crates/serving/src/callers.rs`.
 
 **Cost.** One token's reads use at most one core of each querier.
 

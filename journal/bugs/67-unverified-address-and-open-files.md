@@ -8,7 +8,7 @@
 
 **Fix.** An address is refused if any source says that it is unverified. The querier sets its own umask, and closes an existing `data_dir` to other users. A restore makes its directory private too.
 
-**Test.** `an_address_that_only_user_info_marks_as_unverified_is_refused` in `crates/querier/src/access/sign_on/person.rs`, and `other_users_cannot_read_the_ledgers_files_whatever_the_umask` in `crates/tallyproof/tests/fleet/callers.rs`.
+**Test.** `an_address_that_only_user_info_marks_as_unverified_is_refused` in `crates/access/src/sign_on/person.rs`, and `other_users_cannot_read_the_ledgers_files_whatever_the_umask` in `crates/tallyproof/tests/fleet/callers.rs`.
 
 **Cost.** A tool that read `data_dir` as another user no longer can.
 

@@ -15,7 +15,7 @@ The two sweeps that are compared must have met the same fleet. An answer that ha
 
 Earlier attempts fell short. Trying `false` and comparing receipts missed a link that lost only witnesses. Waiting for the trial only while a top relay was out of reach missed the narrow link, and any fault in the pause, and let answers go with a second left. Counting only shortfalls beyond the tolerance as new trouble let the trial of a dark fleet vouch for the later loss of one small store, which the audit showed. Adding witnesses to receipts one for one let the hosts that are always down in a large fleet outweigh every witness.
 
-**Test.** `a_leader_whose_links_fail_just_after_a_trial_saves_no_suspect_answer` and `a_leader_gives_way_for_one_store_although_more_hosts_than_it_has_are_down` in `crates/lab/tests/interface/forwarding.rs`. `one_poor_answer_is_a_reason_for_a_trial_while_every_ping_is_answered` and `a_querier_doubts_its_reach_well_before_it_gives_a_poor_answer` in `crates/protocol/tests/fleet/pings.rs`. `trouble_that_is_new_or_far_worse_ends_the_pause_after_a_trial` in `crates/querier/src/asking/handover.rs`, where `they_do_so_even_if_they_let_a_sweep_through_between_the_moves` shows what is left. `a_busy_querier_whose_link_narrows_doubts_its_reach_in_time_to_ask_again` in `pings.rs` shows that a link that drops replies is told from overload, by rule 12 of [bug 1](01-collapse.md).
+**Test.** `a_leader_whose_links_fail_just_after_a_trial_saves_no_suspect_answer` and `a_leader_gives_way_for_one_store_although_more_hosts_than_it_has_are_down` in `crates/lab/tests/interface/forwarding.rs`. `one_poor_answer_is_a_reason_for_a_trial_while_every_ping_is_answered` and `a_querier_doubts_its_reach_well_before_it_gives_a_poor_answer` in `crates/protocol/tests/fleet/pings.rs`. `trouble_that_is_new_or_far_worse_ends_the_pause_after_a_trial` in `crates/asking/src/handover.rs`, where `they_do_so_even_if_they_let_a_sweep_through_between_the_moves` shows what is left. `a_busy_querier_whose_link_narrows_doubts_its_reach_in_time_to_ask_again` in `pings.rs` shows that a link that drops replies is told from overload, by rule 12 of [bug 1](01-collapse.md).
 `it_is_a_reason_for_a_trial_while_the_store_is_still_sought` and `hosts_that_switch_off_during_a_sweep_are_no_reason_for_a_trial` in `pings.rs`, and `a_leader_that_loses_one_small_store_gives_way_in_time_to_ask_again` in `forwarding.rs`.
 `an_answer_is_not_refused_while_the_leader_draws_level_with_a_trial` and `a_leader_that_finds_a_store_lost_only_after_the_trial_does_not_finish_its_own_sweep` in `handover.rs`, and `a_question_that_is_asked_again_too_late_blames_no_host_for_running_out_of_time` in `sweeper.rs` beside it, test those three rules alone, with no fleet. So do `hosts_that_come_back_just_after_a_poor_answer_do_not_move_the_lead` and `hosts_that_everybody_loses_after_a_trial_has_heard_them_do_not_move_the_lead` in `handover.rs`, where `nor_is_it_if_the_leaders_sweep_takes_a_second` shows what is left.
 With real processes, 15 of 200 hosts came back during a trial, while 20 questions' times ended 0.1 s apart. The lead had moved in 6 of 8 plays, with 48 of 160 questions refused. It now moved in none of 8, and 6 were refused. When half of ten hosts were hidden during an earlier trial, 9 of 48 questions had been refused, and none of 32 is now.

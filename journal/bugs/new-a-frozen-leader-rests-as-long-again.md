@@ -8,7 +8,7 @@
 
 **Fix.** A rest ends when the leader changes, and so does one that was put off. Any other new leader begins without a rest too.
 
-**Test.** `a_leader_that_was_frozen_in_a_check_owes_no_rest_when_it_leads_again` in `crates/querier/src/monitors/rest.rs`. In a real fleet whose leader was frozen for 15 s, the next two checks took 18 to 19 s before the fix, and 1.2 to 1.6 s after it, in three runs each.
+**Test.** `a_leader_that_was_frozen_in_a_check_owes_no_rest_when_it_leads_again` in `crates/monitors/src/rest.rs`. In a real fleet whose leader was frozen for 15 s, the next two checks took 18 to 19 s before the fix, and 1.2 to 1.6 s after it, in three runs each.
 
 **Cost.** Each change of leader can skip one rest.
 

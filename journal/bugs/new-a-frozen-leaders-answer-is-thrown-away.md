@@ -9,7 +9,7 @@
 **Fix.** A call to a leader that is found silent 2 s or more into it stays open while the next leader is asked. Its answer is taken if the question would otherwise be refused, and if it is `verified` or was ready before the freeze. A leader that was frozen in mid-sweep until its time was up gives no `suspect` answer, even to its own callers.
 Merely waiting for the old leader when it was too late to ask again still left those refused that were asked again and ran out of time.
 
-**Test.** `a_patient_call_tells_of_and_outlasts_a_freeze_that_deposes_the_leader` in `crates/ledger/tests/cluster/calls.rs`, and `the_answer_of_a_leader_that_froze_stands_in_for_a_refusal_unless_it_was_cut_short` in `crates/querier/src/asking/sweeper.rs`. `a_question_is_answered_even_if_its_leader_is_lost_for_good_late_in_an_outage` beside it shows what is left, as do `a_querier_that_keeps_freezing_for_a_second_while_hosts_are_down_refuses_nothing_as_overload` and `and_says_so_after_a_freeze_of_one_second` in `crates/protocol/tests/fleet/batching.rs`. `a_leader_that_froze_in_mid_sweep_blames_no_host_for_that` and `an_answer_says_whether_its_querier_was_frozen_until_the_time_was_up`, in the same two files, cover the check's fixes. So does `it_does_so_even_if_the_next_leader_falls_silent_too` in `sweeper.rs`.
+**Test.** `a_patient_call_tells_of_and_outlasts_a_freeze_that_deposes_the_leader` in `crates/ledger/tests/cluster/calls.rs`, and `the_answer_of_a_leader_that_froze_stands_in_for_a_refusal_unless_it_was_cut_short` in `crates/asking/src/sweeper.rs`. `a_question_is_answered_even_if_its_leader_is_lost_for_good_late_in_an_outage` beside it shows what is left, as do `a_querier_that_keeps_freezing_for_a_second_while_hosts_are_down_refuses_nothing_as_overload` and `and_says_so_after_a_freeze_of_one_second` in `crates/protocol/tests/fleet/batching.rs`. `a_leader_that_froze_in_mid_sweep_blames_no_host_for_that` and `an_answer_says_whether_its_querier_was_frozen_until_the_time_was_up`, in the same two files, cover the check's fixes. So does `it_does_so_even_if_the_next_leader_falls_silent_too` in `sweeper.rs`.
 With real processes, a dark store and a leader that froze for 0.8 s after 1.5 s, 64 of 80 questions were refused before, and 48 are now. Taking any answer of that leader left only 5, but was unsafe.
 Even that gained nothing where one leader after another freezes. An audit that played that eleven times beside a dark store broke the promise for 33 of 625 questions before, and for 39 of 603 after, on a busy machine. Six of the 39 got 429, all in one play. A shorter run of the same seed broke it for 15 of 472, with no 429.
 

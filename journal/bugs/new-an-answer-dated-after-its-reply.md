@@ -8,7 +8,7 @@
 
 **Fix.** The wall clock is read first. A stall can then make `answered_at` early, but never earlier than `asked_at`.
 
-**Test.** `a_stall_between_reading_the_clocks_dates_no_answer_in_the_future` in `crates/querier/src/overlay.rs`.
+**Test.** `a_stall_between_reading_the_clocks_dates_no_answer_in_the_future` in `crates/overlay/src/lib.rs`.
 
 **Cost.** None.
 

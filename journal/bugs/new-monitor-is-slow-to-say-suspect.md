@@ -12,7 +12,7 @@ If such a monitor has passed a check that began before the leader's present spel
 If its check is still open and then passes, on receipts from before the trouble, the second answer is kept and a third confirms it. A later answer counts only if a later sweep gave it, and no other check was saved between.
 A first attempt gave one early group to each spell, and had no third question. It missed silences when a check passed slowly, or when the doubt after a short outage had used up the early group.
 
-**Test.** `healthy_monitors_ask_again_in_time_after_a_suspect_one_has_met_a_silent_fleet` and the others in `crates/querier/src/monitors/rest.rs` and `overlap.rs`, all in virtual time. `schedule.rs` tests who is in an early group. In `crates/lab/tests/interface/monitors.rs`, `a_frequent_monitor_confirms_that_stores_are_silent_without_waiting_for_its_first_answer` and `no_answer_confirms_itself_when_both_questions_of_a_monitor_wait_for_one_sweep`. `they_do_so_even_if_nothing_shows_a_silence_that_begins_in_their_rest` in `rest.rs` is expected to fail.
+**Test.** `healthy_monitors_ask_again_in_time_after_a_suspect_one_has_met_a_silent_fleet` and the others in `crates/monitors/src/rest.rs` and `overlap.rs`, all in virtual time. `schedule.rs` tests who is in an early group. In `crates/lab/tests/interface/monitors.rs`, `a_frequent_monitor_confirms_that_stores_are_silent_without_waiting_for_its_first_answer` and `no_answer_confirms_itself_when_both_questions_of_a_monitor_wait_for_one_sweep`. `they_do_so_even_if_nothing_shows_a_silence_that_begins_in_their_rest` in `rest.rs` is expected to fail.
 No test in the suite has a real fleet start an early group, since that depends on a tenth of a second. By hand, on a busy machine, a lab of 240 hosts lost all UDP for 12.7 s, mostly while a group was being checked. Before, a healthy monitor took 8 to 13 s or said nothing in 25 of 47 silences. After, 41 of 42 were reported within 7 s, and one in 7.4 s.
 
 **Cost.** Two groups of checks may overlap or run in a row, and the rest after them is 1 to 3 s longer. A monitor's answers may overlap, so an outage of 3 to 4 s can now cause the event.

@@ -8,7 +8,7 @@
 
 **Fix.** None was tried. A second trial would tell this from a leader whose link has just failed, but would delay every handover that is needed, and questions wait for those.
 
-**Test.** `nor_do_they_just_after_another_outage` in `crates/querier/src/asking/handover.rs` is expected to fail. It shows the rule alone, with no fleet. The browser test was about a watch's wording, and [now allows for an answer that is not exact](../replaced-tests.md#a-watch-whose-first-answer-is-not-exact).
+**Test.** `nor_do_they_just_after_another_outage` in `crates/asking/src/handover.rs` is expected to fail. It shows the rule alone, with no fleet. The browser test was about a watch's wording, and [now allows for an answer that is not exact](../replaced-tests.md#a-watch-whose-first-answer-is-not-exact).
 
 **Cost.** None.
 

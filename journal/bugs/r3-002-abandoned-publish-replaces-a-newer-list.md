@@ -9,7 +9,7 @@
 **Cause.** Nothing told a repeat, or a delayed request, from a new command. That held for every route. A file's lists were also published one by one, so a failure left some of them old.
 
 **Fix.** A client first gets an ID, which holds the ledger's revision. Each change also writes a row for its subject, such as the list, and one under an ID commits only if that row is no newer than the ID. A request that changes nothing writes the row too, since its caller was told that things stand so.
-A command that is refused within 5 s, at its first querier, gets a new ID, since the two only ran at the same time. Any other stops and says so: a model testing this fix found that a command which always went on could still undo a later one. One layer does this for all routes (`crates/querier/src/tables/once/`). A file's lists go in one change.
+A command that is refused within 5 s, at its first querier, gets a new ID, since the two only ran at the same time. Any other stops and says so: a model testing this fix found that a command which always went on could still undo a later one. One layer does this for all routes (`crates/tables/src/once/`). A file's lists go in one change.
 
 A deadline in the request would trust the client's clock, and would not order two commands within it. Expecting the rows that a change writes would miss deletions, which leave no row.
 

@@ -10,6 +10,6 @@
 
 **Fix.** `Ledger::snapshot` reads them from one view. A keepsake is dropped if the registry changed while it was made.
 
-**Test.** `a_keepsake_has_all_of_a_change_or_none_of_it` in `crates/querier/src/fleet/restore/keepsake.rs`.
+**Test.** `a_keepsake_has_all_of_a_change_or_none_of_it` in `crates/membership/src/restore/keepsake.rs`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@
 
 **Fix.** Absence is one enum, which the answer, the late record and the memory of matches match with no wildcard. A record is about the unheard, away and dormant hosts.
 
-**Test.** `a_dormant_hosts_late_verdict_is_kept_like_an_away_ones` in `crates/querier/src/asking/late/followed.rs`.
+**Test.** `a_dormant_hosts_late_verdict_is_kept_like_an_away_ones` in `crates/asking/src/late/followed.rs`.
 
 **Cost.** A verifier of late records must accept a host that the evidence has as dormant.

@@ -10,6 +10,6 @@
 
 **Fix.** Such a host is cut off for as long as it checks in, and its relays are still not blamed. Every answer that lacks one warns.
 
-**Test.** `a_verified_answer_says_that_it_lacks_an_agent_of_another_release` in `crates/querier/src/fleet/presence/outdated.rs`, and `an_agent_of_another_release_is_cut_off_only_while_it_checks_in` in `crates/presence/tests/states.rs`.
+**Test.** `a_verified_answer_says_that_it_lacks_an_agent_of_another_release` in `crates/membership/src/presence/outdated.rs`, and `an_agent_of_another_release_is_cut_off_only_while_it_checks_in` in `crates/presence/tests/states.rs`.
 
 **Cost.** Answers are `suspect` until nearly all running agents are upgraded.

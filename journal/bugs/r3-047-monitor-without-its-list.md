@@ -10,6 +10,6 @@
 
 **Fix.** A draft gives its only check to the state, so there is no second copy to save. `blind_since` runs until a healthy check or a closed store, and five minutes of it end a monitor's health with no further confirmation.
 
-**Test.** `a_list_that_never_arrives_stops_a_monitor_whatever_else_goes_wrong_meanwhile` in `crates/querier/src/monitors/histories.rs`.
+**Test.** `a_list_that_never_arrives_stops_a_monitor_whatever_else_goes_wrong_meanwhile` in `crates/monitors/src/histories.rs`.
 
 **Cost.** A list that is on its way after five minutes of another fault gets no grace.

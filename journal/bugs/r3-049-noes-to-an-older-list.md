@@ -14,4 +14,4 @@
 
 **Cost.** With a feed that changes more often than all stores are heard, recovery takes over a day.
 
-**What is left.** After that day, a no to an earlier version counts. `even_after_a_day_no_alarm_ends_on_a_no_to_an_earlier_version` in `crates/querier/src/monitors/histories.rs` is expected to fail.
+**What is left.** After that day, a no to an earlier version counts. `even_after_a_day_no_alarm_ends_on_a_no_to_an_earlier_version` in `crates/monitors/src/histories.rs` is expected to fail.

@@ -10,6 +10,6 @@
 
 **Fix.** Each read of saved answers first takes one of its caller's eight threads, waits until the caller is within its processor time, and is charged for its own. A search has at most 128 different words.
 
-**Test.** `a_search_of_saved_answers_needs_one_of_its_callers_threads` in `crates/querier/src/callers.rs`.
+**Test.** `a_search_of_saved_answers_needs_one_of_its_callers_threads` in `crates/serving/src/callers.rs`.
 
 **Cost.** One token's searches get one core.

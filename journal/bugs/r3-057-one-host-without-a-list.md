@@ -10,6 +10,6 @@
 
 **Fix.** The cause of a status is the enum `Shortfall`. A check awaits a list only if it would be healthy once every host had it.
 
-**Test.** `hosts_that_lack_a_list_do_not_excuse_a_question_that_fails_on_the_others` in `crates/querier/src/monitors/histories.rs`.
+**Test.** `hosts_that_lack_a_list_do_not_excuse_a_question_that_fails_on_the_others` in `crates/monitors/src/histories.rs`.
 
 **Cost.** None.

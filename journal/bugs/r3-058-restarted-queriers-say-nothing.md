@@ -14,4 +14,4 @@
 
 **Cost.** One small synced write every 10 s.
 
-**What is left.** `a_querier_that_was_down_for_long_reports_an_outage_too` in `crates/querier/src/monitors/outage.rs` is expected to fail. It cannot know that its webhooks are still wanted.
+**What is left.** `a_querier_that_was_down_for_long_reports_an_outage_too` in `crates/monitors/src/outage.rs` is expected to fail. It cannot know that its webhooks are still wanted.

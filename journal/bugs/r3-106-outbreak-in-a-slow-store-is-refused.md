@@ -10,6 +10,6 @@
 
 **Fix.** An answer is disowned only if the trial lacked under half of what the answer's own trouble would have cost a trial. The witnesses of non-matches show that. A refusal says whether the leader was lost, late or outdone, or time ran out.
 
-**Test.** `a_trial_refutes_only_an_answer_that_lacks_what_it_has_brought` in `crates/querier/src/asking/handover.rs`.
+**Test.** `a_trial_refutes_only_an_answer_that_lacks_what_it_has_brought` in `crates/asking/src/handover.rs`.
 
 **Cost.** None.

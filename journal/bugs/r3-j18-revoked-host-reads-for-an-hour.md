@@ -10,7 +10,7 @@
 
 **Fix.** That spacing applies only once there have been four within a day. Steady revocations still get one an hour.
 
-**Test.** `steady_revocations_get_four_rotations_at_once_and_then_one_an_hour` in `crates/querier/src/fleet/rotation_due.rs`, and the end of `revoked_hosts_stop_reading_by_themselves_and_no_answer_or_sleeping_host_is_lost` in `crates/tallyproof/tests/fleet/revocation.rs`.
+**Test.** `steady_revocations_get_four_rotations_at_once_and_then_one_an_hour` in `crates/membership/src/rotation_due.rs`, and the end of `revoked_hosts_stop_reading_by_themselves_and_no_answer_or_sleeping_host_is_lost` in `crates/tallyproof/tests/fleet/revocation.rs`.
 
 **Cost.** Up to three more rotations in a day, each with a request from every host.
 

@@ -22,6 +22,6 @@ The count was later worked through against the recovery's code, and was not buil
 
 A backup after every 16,384 changes of hosts avoids the overflow.
 
-**Test.** `a_confirmed_restore_allows_for_hosts_that_nothing_records` in `crates/tallyproof/tests/fleet/rollbacks.rs`, and `a_keepsake_records_every_host_however_many_have_enrolled` in `crates/querier/src/fleet/restore/keepsake.rs`. Both are expected to fail.
+**Test.** `a_confirmed_restore_allows_for_hosts_that_nothing_records` in `crates/tallyproof/tests/fleet/rollbacks.rs`, and `a_keepsake_records_every_host_however_many_have_enrolled` in `crates/membership/src/restore/keepsake.rs`. Both are expected to fail.
 
 **Cost.** None.

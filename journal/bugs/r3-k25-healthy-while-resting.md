@@ -10,7 +10,7 @@
 
 **Fix.** While a healthy monitor has a period under 5 s, up to 15 s in which nothing was due is saved, and shortens a rest to 1 s. Not resting for time spent on silent hosts was the other idea. But relays ask for those hosts all that time, so a long outage would have had monitors sweep without a pause.
 
-**Test.** `after_a_quiet_time_a_slow_group_rests_briefly_but_not_for_ever` in `crates/querier/src/monitors/rest.rs`.
+**Test.** `after_a_quiet_time_a_slow_group_rests_briefly_but_not_for_ever` in `crates/monitors/src/rest.rs`.
 
 **Cost.** In any stretch of time, monitors may be busy for 15 s more than they rest.
 

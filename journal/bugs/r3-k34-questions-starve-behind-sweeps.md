@@ -24,7 +24,7 @@ The last column includes the 0.1 s that a forwarded question keeps for its reply
 
 **A wrong guess.** Capping the direct path's round trip at the relays', and asking no part while its receipts still came, gave 144 of 250 on seed 71000.
 
-**Test.** `commands_are_not_starved_by_sweeps_that_keep_the_thread_busy` in `crates/querier/src/overlay.rs`.
+**Test.** `commands_are_not_starved_by_sweeps_that_keep_the_thread_busy` in `crates/overlay/src/lib.rs`.
 
 **Cost.** A flood of commands can take half of a busy thread.
 

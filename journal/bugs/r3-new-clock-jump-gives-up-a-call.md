@@ -10,6 +10,6 @@
 
 **Fix.** It must also have been tried 320 times, which takes about a day.
 
-**Test.** `a_call_that_has_hardly_been_tried_is_not_given_up_however_old_its_event_seems` in `crates/querier/src/monitors/histories.rs`.
+**Test.** `a_call_that_has_hardly_been_tried_is_not_given_up_however_old_its_event_seems` in `crates/monitors/src/histories.rs`.
 
 **Cost.** A webhook that comes back after days gets older events than it did, up to 1,440.

@@ -10,6 +10,6 @@
 
 **Fix.** While hosts in scope are switched off, a monitor is checked at least hourly.
 
-**Test.** `a_daily_monitor_asks_again_within_the_hour_while_stores_are_closed` in `crates/querier/src/monitors/histories.rs`.
+**Test.** `a_daily_monitor_asks_again_within_the_hour_while_stores_are_closed` in `crates/monitors/src/histories.rs`.
 
 **Cost.** In a large fleet, no monitor is checked less often than hourly.

@@ -10,6 +10,6 @@
 
 **Fix.** One host is made for every way to choose among the alternatives. If there are over 256, or one's host does not match, or a pattern has alternatives, the matches stay. At first any pattern kept them, and another tester got a false `firing` from that.
 
-**Test.** `a_quiet_monitor_keeps_its_silent_matches_unless_it_is_given_an_unrelated_question` in `crates/querier/src/monitors/histories.rs`.
+**Test.** `a_quiet_monitor_keeps_its_silent_matches_unless_it_is_given_an_unrelated_question` in `crates/monitors/src/histories.rs`.
 
 **Cost.** In those cases silent matches count towards a new question about the same fact. Made-up hosts are still no proof: two ranges, or two parts of a text, that overlap only away from those hosts pass for other values.

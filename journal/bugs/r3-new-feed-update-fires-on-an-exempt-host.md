@@ -10,6 +10,6 @@
 
 **Fix.** A querier keeps the versions that its latest sweeps' scopes used. A check that still lacks one is refused, and asked again.
 
-**Test.** `a_check_still_has_the_list_of_its_sweep_after_that_is_replaced` in `crates/querier/src/lists/scope.rs`.
+**Test.** `a_check_still_has_the_list_of_its_sweep_after_that_is_replaced` in `crates/published/src/lists/scope.rs`.
 
 **Cost.** Up to 64 MiB of memory, only for lists that a question reads beside a label.

@@ -15,5 +15,5 @@
 **Cost.** A list's row has one more field, which earlier releases ignore.
 An earlier release's command line sends a file's lists one by one, so those of a feed that it begins after the queriers' upgrade count as published apart. A newer one is then refused that name until they are withdrawn.
 
-**What is left.** A list that an earlier release made goes by its name until it is withdrawn, since its row is the same either way. `an_old_list_that_was_published_apart_stays_apart` in `crates/querier/src/lists/rows.rs` is expected to fail.
+**What is left.** A list that an earlier release made goes by its name until it is withdrawn, since its row is the same either way. `an_old_list_that_was_published_apart_stays_apart` in `crates/published/src/lists/rows.rs` is expected to fail.
 At first its next publication settled that. A tester showed that correcting one list of an old feed then got that feed refused for good, so this was undone. The same befell an old feed that gained a kind under the old command line, so such a list now goes by its name too.

@@ -11,6 +11,6 @@
 
 On five real queriers, pulses then never took the lead from a trial's winner, in three runs. It stayed put with three followers pausing, and with four.
 
-**Test.** `the_winner_of_a_trial_is_the_fittest_for_minutes_unless_it_gives_way` in `crates/querier/src/asking/handover.rs`, and `queriers_that_keep_pausing_or_are_briefly_cut_off_make_none_poorly_linked` in `crates/ledger/src/links.rs`.
+**Test.** `the_winner_of_a_trial_is_the_fittest_for_minutes_unless_it_gives_way` in `crates/asking/src/handover.rs`, and `queriers_that_keep_pausing_or_are_briefly_cut_off_make_none_poorly_linked` in `crates/ledger/src/links.rs`.
 
 **Cost.** A lossy leader stays for at least 2 s, and for five minutes after a trial, even if the fault that it won by has ended. While both faults last, the lead goes away and comes back every five minutes.

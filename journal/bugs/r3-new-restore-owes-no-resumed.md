@@ -10,4 +10,4 @@
 
 **Fix.** None was built. Sending `resumed` after every restore would send it to webhooks that never heard of trouble. A row for each unhealthy monitor, like the one for an open alarm, would be exact. But it makes a new keepsake at each change of health, just when the fleet is in trouble, and that cost has not been measured at full size.
 
-**Test.** `trouble_that_began_since_the_backup_is_said_to_be_over_after_a_restore` in `crates/querier/src/monitors/histories.rs` is expected to fail.
+**Test.** `trouble_that_began_since_the_backup_is_said_to_be_over_after_a_restore` in `crates/monitors/src/histories.rs` is expected to fail.

@@ -10,6 +10,6 @@
 
 **Fix.** Each kind has its own set.
 
-**Test.** `a_match_that_was_ruled_out_is_new_when_it_is_back` in `crates/querier/src/monitors/histories.rs`.
+**Test.** `a_match_that_was_ruled_out_is_new_when_it_is_back` in `crates/monitors/src/histories.rs`.
 
 **Cost.** One more table, which earlier releases ignore.

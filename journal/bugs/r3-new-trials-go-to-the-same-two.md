@@ -10,6 +10,6 @@
 
 **Fix.** Once two have been tried, a querier that has not may start 2 s early.
 
-**Test.** `every_querier_gets_a_trial_although_the_nearest_always_offer_first` in `crates/querier/src/asking/handover.rs`.
+**Test.** `every_querier_gets_a_trial_although_the_nearest_always_offer_first` in `crates/asking/src/handover.rs`.
 
 **Cost.** The third and fourth trials come 2 s sooner. The querier that can help may still be tried only after 13 s, or 31 s if it is the only one.

@@ -10,6 +10,6 @@
 
 **Fix.** Such results have an allowance of their own, which refills 100 times as fast. Replying without saving was the other idea, but a command that is run again to settle an earlier one would then settle nothing.
 
-**Test.** `a_request_that_changes_nothing_uses_up_none_of_its_callers_changes` in `crates/querier/src/tables/once/mod.rs`.
+**Test.** `a_request_that_changes_nothing_uses_up_none_of_its_callers_changes` in `crates/tables/src/once/mod.rs`.
 
 **Cost.** One token can keep about 77,000 results in the ledger through each querier, for two hours each. Beyond 10 a second, requests that change nothing still get 429.

@@ -5,7 +5,7 @@
 
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
-use tallyproof_indicators::{Finding, Match};
+use tallyproof_indicator_types::{Finding, Match};
 use utoipa::ToSchema;
 
 pub const MAX_REPORT_BYTES: usize = 64 << 10;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use jiff::Timestamp;
 use serde::de::{IgnoredAny, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
-use tallyproof_indicators::feed::Reading;
+use tallyproof_indicator_types::Reading;
 use tallyproof_question::list::{ListKind, MAX_ENTRIES, written_name};
 use tallyproof_registry::Bytes;
 use utoipa::ToSchema;

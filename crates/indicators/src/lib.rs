@@ -4,7 +4,6 @@
 //! [`scanner`] for each indicator, within the [`Limits`] in its own config.
 
 pub mod feed;
-mod findings;
 mod indicator;
 mod limits;
 mod paths;
@@ -15,12 +14,12 @@ pub mod scanner;
 #[cfg(target_os = "linux")]
 pub mod stamps;
 
-pub use findings::{Finding, Match};
 pub use indicator::{Definition, Indicator, MAX_DEFINITION_BYTES, MAX_INDICATORS, MAX_LIST_BYTES};
 pub use limits::{HashScope, Limits};
 pub use platform::overrule_preloads;
 #[cfg(target_os = "linux")]
 pub use platform::resolve;
+pub use tallyproof_indicator_types::{Finding, Match};
 
 fn regex(pattern: &str) -> regex::Regex {
     regex::Regex::new(pattern).expect("the pattern is a constant")

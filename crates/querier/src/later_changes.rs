@@ -4,19 +4,18 @@
 //! its spare is lost too, only the removals and settings of the later versions are made again.
 
 use serde::de::DeserializeOwned;
+use tallyproof_access::sensitive::{MARKS, SEARCHABLE};
 use tallyproof_api::token::{FIRST_NAME, Token};
 use tallyproof_ledger::{LaterWrite, Replay, Table};
+use tallyproof_membership::bars::Barred;
+use tallyproof_membership::edits::{Pending, Queued};
+use tallyproof_membership::history;
+use tallyproof_membership::keys::{self, Salted};
+use tallyproof_membership::registry::Numbered;
 use tallyproof_registry::{AgentId, Amendment, Edit, PublicKey, RelayId};
-
-use crate::access::sensitive::{MARKS, SEARCHABLE};
-use crate::fleet::bars::Barred;
-use crate::fleet::edits::{Pending, Queued};
-use crate::fleet::history;
-use crate::fleet::keys::{self, Salted};
-use crate::fleet::registry::Numbered;
-use crate::tables::{
-    self, AMENDMENTS, AUDIT, AfterDamage, AuditEntry, BARS, HARDWARE, KEYS, OPERATOR, PENDING,
-    REPEATED, RESULTS, SESSIONS, SNAPSHOTS, SUBJECTS, TOKEN_USES, TOKENS,
+use tallyproof_tables::{
+    self as tables, AMENDMENTS, AUDIT, AfterDamage, AuditEntry, BARS, HARDWARE, KEYS, OPERATOR,
+    PENDING, REPEATED, RESULTS, SESSIONS, SNAPSHOTS, SUBJECTS, TOKEN_USES, TOKENS,
 };
 
 const SETTINGS_CHANGE: &str = "settings.change";

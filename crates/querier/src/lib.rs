@@ -1,50 +1,31 @@
 //! The querier's service. Start at `service.rs`, which makes each part and hands it what it needs.
 //!
-//! A folder imports only from those below it in this list, and from the files at the top level:
+//! This crate is the top layer, and the only one that serves HTTP. Each of the others is a crate that
+//! imports only those below it in this list:
 //!
-//! - `http`: the server, the routes and the console
+//! - `hunting`: questions that stay open until each host has answered
 //! - `monitors`: questions on a schedule, and their webhooks
 //! - `asking`: from a question to its saved answer
-//! - `content`: what every host is handed
-//! - `lists`: what questions look values up in
-//! - `indicators`: what hosts scan for
-//! - `fleet`: who is enrolled, and who is on
+//! - `published`: lists and indicators, which every host is handed
 //! - `access`: who may do what
+//! - `membership`: who is enrolled, and who is on
+//! - `overlay`: the protocol's thread
+//! - `tables`: the ledger's rows, and changes that apply once
+//! - `serving`: the config, refusals, deadlines, and each caller's share
 
-mod access;
-mod asking;
-mod blocking;
-mod callers;
-pub mod config;
-mod content;
-mod deadlines;
-mod fleet;
-mod freshness;
 mod http;
-mod hunts;
-mod indicators;
-mod known_paths;
 mod later_changes;
-mod lists;
-mod metrics;
-mod monitors;
-mod names;
 mod one_host;
-mod outbound;
-mod overlay;
-mod refusal;
-mod scopes;
 mod service;
 pub mod setup;
-mod sockets;
 mod streams;
-mod tables;
-mod write_behind;
 
-pub use self::fleet::history::first_snapshot;
-pub use self::fleet::presence::review::write as write_silences;
-pub use self::fleet::restore::keepsake::tables_in_it as tables_in_keepsakes;
-pub use self::fleet::restore::vouched::unlocking;
+pub use tallyproof_membership::history::first_snapshot;
+pub use tallyproof_membership::presence::review::write as write_silences;
+pub use tallyproof_membership::restore::keepsake::tables_in_it as tables_in_keepsakes;
+pub use tallyproof_membership::restore::vouched::unlocking;
+pub use tallyproof_serving::config;
+pub use tallyproof_tables::{OPERATOR, audited};
+
 pub use self::http::routes::openapi;
 pub use self::service::{ledger_config, run};
-pub use self::tables::{OPERATOR, audited};

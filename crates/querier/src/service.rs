@@ -12,56 +12,56 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use rustix::fs::Mode;
+use tallyproof_access::sign_on::SignOn;
+use tallyproof_access::tokens::TokenStore;
+use tallyproof_access::trust::Trust;
+use tallyproof_asking::admission::Admission;
+use tallyproof_asking::earlier_matches::SavedMatches;
+use tallyproof_asking::handover::Handover;
+use tallyproof_asking::learning;
+use tallyproof_asking::pipeline::Pipeline;
+use tallyproof_asking::standing::Standing;
+use tallyproof_asking::sweeper::Sweeper;
 use tallyproof_files as files;
+use tallyproof_hunting::{lead::Lead, shelf::Shelf};
 use tallyproof_ledger::{Ledger, PeerTls};
+use tallyproof_membership::builds::Builds;
+use tallyproof_membership::clones::Clones;
+use tallyproof_membership::edits::Edits;
+use tallyproof_membership::enroller::Enroller;
+use tallyproof_membership::keys::KeyFiles;
+use tallyproof_membership::leases::Leases;
+use tallyproof_membership::opening::Opening;
+use tallyproof_membership::outsiders::Outsiders;
+use tallyproof_membership::presence::Presence;
+use tallyproof_membership::registry::Fleet;
+use tallyproof_membership::restore::{
+    handing_out::Keepsakes, milestones, recovery::Recovery, renewal::Renewal, roll_call::RollCall,
+};
+use tallyproof_membership::rollout::Rollout;
+use tallyproof_membership::rotation::Rotator;
+use tallyproof_membership::store_list::StoreLists;
+use tallyproof_membership::{healing, history, quarantine, relay_addresses};
+use tallyproof_monitors::schedule::Schedule;
+use tallyproof_monitors::webhook::Webhooks;
+use tallyproof_monitors::{delivery, heartbeat, outage};
 use tallyproof_net::{Link, Porter, QuerierLink};
+use tallyproof_overlay::{Findings, Overlay};
 use tallyproof_protocol::Topology;
+use tallyproof_published::content::Content;
 use tallyproof_registry::{MAX_TOLERATED_OFFLINE, QuerierId, Registry, SecretKey};
+use tallyproof_serving::config::QuerierConfig;
+use tallyproof_serving::deadlines::REPLY_WITHIN;
+use tallyproof_serving::metrics::Metrics;
+use tallyproof_serving::outbound::Outbound;
+use tallyproof_tables::{AMENDMENTS, KEYS, SNAPSHOTS, TOKENS};
 use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::access::sign_on::SignOn;
-use crate::access::tokens::TokenStore;
-use crate::access::trust::Trust;
-use crate::asking::admission::Admission;
-use crate::asking::earlier_matches::SavedMatches;
-use crate::asking::handover::Handover;
-use crate::asking::learning;
-use crate::asking::pipeline::Pipeline;
-use crate::asking::standing::Standing;
-use crate::asking::sweeper::Sweeper;
-use crate::config::QuerierConfig;
-use crate::content::Content;
-use crate::deadlines::REPLY_WITHIN;
-use crate::fleet::builds::Builds;
-use crate::fleet::clones::Clones;
-use crate::fleet::edits::Edits;
-use crate::fleet::enroller::Enroller;
-use crate::fleet::keys::KeyFiles;
-use crate::fleet::leases::Leases;
-use crate::fleet::opening::Opening;
-use crate::fleet::outsiders::Outsiders;
-use crate::fleet::presence::Presence;
-use crate::fleet::registry::Fleet;
-use crate::fleet::restore::{
-    handing_out::Keepsakes, milestones, recovery::Recovery, renewal::Renewal, roll_call::RollCall,
-};
-use crate::fleet::rollout::Rollout;
-use crate::fleet::rotation::Rotator;
-use crate::fleet::store_list::StoreLists;
-use crate::fleet::{healing, history, quarantine, relay_addresses};
 use crate::http::connections::Connections;
 use crate::http::routes;
 use crate::http::server::Server;
 use crate::http::state::AppState;
-use crate::hunts::{lead::Lead, shelf::Shelf};
-use crate::metrics::Metrics;
-use crate::monitors::schedule::Schedule;
-use crate::monitors::webhook::Webhooks;
-use crate::monitors::{delivery, heartbeat, outage};
-use crate::outbound::Outbound;
-use crate::overlay::{Findings, Overlay};
-use crate::tables::{AMENDMENTS, KEYS, SNAPSHOTS, TOKENS};
 
 /// The work here is light, and more threads would only wake each other.
 const API_THREADS: usize = 3;
@@ -115,7 +115,7 @@ async fn serve<L: Link>(
     });
     let keys = KeyFiles::read(&config)?;
     let (id, registry) = first_registry(&config, &keys.first_fleet_key)?;
-    let link = crate::sockets::bind(&config)?;
+    let link = tallyproof_overlay::sockets::bind(&config)?;
     let server = Server::bind(&config)?;
     let outbound = Outbound::new(&config)?;
     let sign_on = SignOn::new(&config, &outbound)?;
@@ -131,9 +131,9 @@ async fn serve<L: Link>(
     let (overlay, findings) =
         Overlay::start((id, config.sweep_threads()), topology.clone(), link, wrap_link)?;
     let (config, overlay) = (Arc::new(config), Arc::new(overlay));
-    crate::known_paths::keep(&config.data_dir, overlay.clone()).await;
+    tallyproof_overlay::known_paths::keep(&config.data_dir, overlay.clone()).await;
     let fleet = Arc::new(Fleet::new(ledger.clone(), keys, registry, config.registry_file.clone()));
-    let core = Core { config, ledger, fleet, overlay, metrics: Arc::new(Metrics::new()) };
+    let core = Core { config, ledger, fleet, overlay, metrics: Arc::default() };
 
     let recovery = Arc::new(Recovery { ledger: core.ledger(), fleet: core.fleet() });
     let roll_call = RollCall::start(core.ledger(), core.fleet());

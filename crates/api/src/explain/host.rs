@@ -1,7 +1,6 @@
 //! The sentences about one host.
 
-use tallyproof_indicators::Finding;
-use tallyproof_indicators::scanner::MAX_MATCHES;
+use tallyproof_indicator_types::{Finding, MAX_MATCHES};
 use tallyproof_sketch::{Answer, Doubt, Status};
 
 use crate::findings::Progress;

@@ -3,24 +3,15 @@
 use std::collections::HashSet;
 
 use anyhow::{Result, bail};
-use serde::{Deserialize, Serialize};
+use tallyproof_indicator_types::Doubtful;
 use tallyproof_question::list::ListKind;
 use tallyproof_question::spelling::Addresses;
-use utoipa::ToSchema;
 
 use super::labels::{Place, may_hold_anything};
 use super::{Doubt, Entry, Kind, ranges};
 
 /// Of the hosts within one network, in search of one that has another label than it.
 const HOSTS_TRIED: usize = 64;
-
-/// What to do with each entry that may or may not be meant.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum Doubtful {
-    Take,
-    Skip,
-}
 
 impl Doubt {
     fn kind(self) -> Kind {

@@ -5,13 +5,14 @@ use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashSet};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
+use tallyproof_indicator_types::Reading;
 use tallyproof_question::list::{ListKind, MAX_ENTRIES, written_name};
 use tallyproof_question::spelling::Addresses;
 use utoipa::ToSchema;
 
 use super::column::Column;
-use super::doubts::{self, Doubtful};
+use super::doubts;
 use super::labels::Place;
 use super::lazy::Json;
 use super::network::Habit;
@@ -33,24 +34,6 @@ pub struct Wanted {
     pub reading: Reading,
     /// Leave out an entry that is damaged, with a remark, in place of refusing the feed.
     pub skip_damaged: bool,
-}
-
-/// How an operator has said that a feed is to be read. Its lists keep that for its next version.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[schema(as = FeedReading)]
-pub struct Reading {
-    /// Only the column of a table that has this heading, or what JSON has under this key.
-    pub column: Option<String>,
-    pub doubtful: Option<Doubtful>,
-}
-
-impl Reading {
-    /// With what it leaves open as it was `saved`. An empty column is none.
-    pub fn or(self, saved: Option<&Self>) -> Self {
-        let saved = saved.cloned().unwrap_or_default();
-        let column = self.column.or(saved.column).filter(|it| !it.is_empty());
-        Self { column, doubtful: self.doubtful.or(saved.doubtful) }
-    }
 }
 
 #[derive(Debug, Serialize, ToSchema)]

@@ -31,8 +31,9 @@ use regex::Regex;
 use serde::Serialize;
 use utoipa::ToSchema;
 
-pub use self::doubts::Doubtful;
-pub use self::lists::{FeedList, FeedLists, MAX_FILE_BYTES, Reading, Wanted};
+pub use tallyproof_indicator_types::{Doubtful, Reading};
+
+pub use self::lists::{FeedList, FeedLists, MAX_FILE_BYTES, Wanted};
 pub use self::packages::origin_named;
 use crate::indicator::start_of;
 use crate::regex;

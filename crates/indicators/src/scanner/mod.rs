@@ -62,8 +62,7 @@ use self::search::Progress;
 use crate::platform::{self, limit_memory};
 use crate::{Definition, Limits, Match};
 
-/// A list of matches stops at this many.
-pub const MAX_MATCHES: usize = 50;
+pub use tallyproof_indicator_types::MAX_MATCHES;
 
 /// The argument that marks a run of the program as the scanner.
 const NAME: &str = "tallyproof-scanner";

@@ -12,9 +12,8 @@ use include_dir::{Dir, include_dir};
 use serde_json::json;
 use tallyproof_api::changes::CHANGE_HEADER;
 use tallyproof_api::{OUT_OF_DATE_HEADER, explain};
+use tallyproof_serving::config::Peer;
 use tower_http::cors::CorsLayer;
-
-use crate::config::Peer;
 
 static FILES: Dir = include_dir!("$CARGO_MANIFEST_DIR/console");
 const WORKER: &str = "worker.js";

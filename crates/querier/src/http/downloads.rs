@@ -5,12 +5,10 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 
-use axum::http::StatusCode;
 use bytes::Bytes;
 use tallyproof_api::enrolment::Member;
+use tallyproof_serving::refusal::{Ground, Refusal};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-
-use crate::refusal::Refusal;
 
 /// An honest node needs one, and a spare for when its last connection has died unnoticed.
 const MAX_PER_NODE: usize = 2;
@@ -33,7 +31,7 @@ impl Downloads {
         let places = nodes.entry(node).or_insert_with(|| Semaphore::new(MAX_PER_NODE).into());
         let reason = "this node is downloading already: read that reply first";
         let place = (places.clone().try_acquire_owned())
-            .map_err(|_| Refusal::new(StatusCode::TOO_MANY_REQUESTS, reason))?;
+            .map_err(|_| Refusal::new(Ground::TooMany, reason))?;
         Ok(Download { body: Vec::new(), _place: place })
     }
 }

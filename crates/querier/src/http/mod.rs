@@ -3,6 +3,7 @@
 pub mod connections;
 mod console;
 pub mod downloads;
+mod refused;
 pub mod routes;
 pub mod server;
 mod shares;

@@ -16,14 +16,14 @@ use rustix::process::{Resource, getrlimit, setrlimit};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tallyproof_files as files;
+use tallyproof_serving::config::QuerierConfig;
+use tallyproof_serving::deadlines::REPLY_WITHIN;
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{Notify, watch};
 use tokio_rustls::TlsAcceptor;
 
 use super::connections::{Connection, Connections};
-use crate::config::QuerierConfig;
-use crate::deadlines::REPLY_WITHIN;
 
 /// The limit on a request's line and headers together. A larger request gets a 431.
 const MAX_HEADER_BYTES: usize = 16 << 10;

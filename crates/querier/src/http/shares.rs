@@ -1,4 +1,4 @@
-//! The layer that holds every route to its caller's share. See [`crate::callers`].
+//! The layer that holds every route to its caller's share. See [`tallyproof_serving::callers`].
 
 use std::sync::Arc;
 
@@ -9,9 +9,10 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
+use tallyproof_serving::callers::{Callers, Lane, Share, Unread, Visit, timed};
+use tallyproof_serving::refusal::Refusal;
 
-use crate::callers::{Callers, Lane, Share, Unread, Visit, timed};
-use crate::refusal::Refusal;
+use crate::http::refused::Refused;
 
 /// A reply of up to this size is never refused, since a connection's buffers hold as much anyway.
 const SMALL_BYTES: usize = 64 << 10;
@@ -34,6 +35,7 @@ pub async fn limit(State(callers): State<Arc<Callers>>, request: Request, next: 
             hold(body, share, is_read)
                 .await
                 .map(|body| Response::from_parts(head, body))
+                .map_err(Refused)
                 .into_response()
         }
     }
@@ -75,9 +77,9 @@ mod tests {
     use axum::routing::any;
     use hyper::service::Service;
     use hyper_util::service::TowerToHyperService;
+    use tallyproof_serving::callers::{self, Limits};
 
     use super::*;
-    use crate::callers::{self, Limits};
 
     #[tokio::test]
     async fn a_caller_that_leaves_its_replies_unread_gets_no_more_large_ones_and_others_still_do() {

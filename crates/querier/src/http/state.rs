@@ -3,37 +3,37 @@
 use std::sync::Arc;
 
 use axum::extract::FromRef;
+use tallyproof_access::challenges::Challenges;
+use tallyproof_access::sign_on::SignOn;
+use tallyproof_access::tokens::TokenStore;
+use tallyproof_access::trust::Trust;
+use tallyproof_asking::admission::Admission;
+use tallyproof_asking::pipeline::Pipeline;
+use tallyproof_asking::sweeper::Sweeper;
+use tallyproof_hunting::shelf::Shelf;
 use tallyproof_ledger::Ledger;
+use tallyproof_membership::builds::Builds;
+use tallyproof_membership::clones::Clones;
+use tallyproof_membership::edits::Edits;
+use tallyproof_membership::enroller::Enroller;
+use tallyproof_membership::leases::Leases;
+use tallyproof_membership::opening::Opening;
+use tallyproof_membership::outsiders::Outsiders;
+use tallyproof_membership::presence::Presence;
+use tallyproof_membership::registry::Fleet;
+use tallyproof_membership::restore::{
+    handing_out::Keepsakes, recovery::Recovery, renewal::Renewal, roll_call::RollCall,
+};
+use tallyproof_membership::rotation::Rotator;
+use tallyproof_membership::store_list::StoreLists;
+use tallyproof_monitors::webhook::Webhooks;
+use tallyproof_overlay::Overlay;
+use tallyproof_published::content::Content;
+use tallyproof_serving::config::QuerierConfig;
+use tallyproof_serving::metrics::Metrics;
 
 use super::connections::Connections;
 use super::downloads::Downloads;
-use crate::access::challenges::Challenges;
-use crate::access::sign_on::SignOn;
-use crate::access::tokens::TokenStore;
-use crate::access::trust::Trust;
-use crate::asking::admission::Admission;
-use crate::asking::pipeline::Pipeline;
-use crate::asking::sweeper::Sweeper;
-use crate::config::QuerierConfig;
-use crate::content::Content;
-use crate::fleet::builds::Builds;
-use crate::fleet::clones::Clones;
-use crate::fleet::edits::Edits;
-use crate::fleet::enroller::Enroller;
-use crate::fleet::leases::Leases;
-use crate::fleet::opening::Opening;
-use crate::fleet::outsiders::Outsiders;
-use crate::fleet::presence::Presence;
-use crate::fleet::registry::Fleet;
-use crate::fleet::restore::{
-    handing_out::Keepsakes, recovery::Recovery, renewal::Renewal, roll_call::RollCall,
-};
-use crate::fleet::rotation::Rotator;
-use crate::fleet::store_list::StoreLists;
-use crate::hunts::shelf::Shelf;
-use crate::metrics::Metrics;
-use crate::monitors::webhook::Webhooks;
-use crate::overlay::Overlay;
 
 #[derive(Clone, FromRef)]
 pub struct AppState {

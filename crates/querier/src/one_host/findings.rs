@@ -11,10 +11,11 @@ use tallyproof_api::indicators::Published;
 use tallyproof_indicators::Finding;
 use tallyproof_ledger::{Change, Changed, Ledger, Revision};
 use tallyproof_registry::AgentEntry;
-
-use crate::deadlines::ledger_deadline;
-use crate::refusal::Refusal;
-use crate::tables::{self, FINDINGS as REPORTS, FINDINGS_REQUESTS as REQUESTS, INDICATORS};
+use tallyproof_serving::deadlines::ledger_deadline;
+use tallyproof_serving::refusal::Refusal;
+use tallyproof_tables::{
+    self as tables, FINDINGS as REPORTS, FINDINGS_REQUESTS as REQUESTS, INDICATORS,
+};
 
 /// The parts of facts that a report holds, as expressions that read them.
 pub const FACTS: [&str; 4] = ["indicators", "indicator_scans", "signatures", "signature_files"];

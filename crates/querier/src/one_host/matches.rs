@@ -10,17 +10,16 @@ use std::time::{Duration, Instant};
 use jiff::Timestamp;
 use tallyproof_api::explain;
 use tallyproof_api::host_matches::{HostMatches, MatchedAnswer, MatchedMonitor};
+use tallyproof_asking::late::rows::Rows;
 use tallyproof_ledger::{HistoryFilter, Keyed, Ledger};
+use tallyproof_membership::registry::{Fleet, KeptRegistry};
+use tallyproof_monitors::stored::{self, MATCHES, Stored};
 use tallyproof_registry::{AgentId, Registry};
+use tallyproof_serving::blocking::run_queued;
+use tallyproof_serving::deadlines::ledger_deadline;
+use tallyproof_serving::refusal::Refusal;
 use tallyproof_sketch::{AgentSet, Answer, HostLists, LateRecord};
-
-use crate::asking::late::rows::Rows;
-use crate::blocking::run_queued;
-use crate::deadlines::ledger_deadline;
-use crate::fleet::registry::{Fleet, KeptRegistry};
-use crate::monitors::stored::{self, MATCHES, Stored};
-use crate::refusal::Refusal;
-use crate::tables;
+use tallyproof_tables as tables;
 
 /// A search reads pages of answers until it has run for this long, or has found this many.
 const SEARCH_FOR: Duration = Duration::from_secs(1);

@@ -9,10 +9,9 @@ use serde::{Deserialize, Serialize};
 use tallyproof_api::why::{WhyReport, WhyRequest};
 use tallyproof_ledger::{Change, Changed, Ledger, Revision, Scan};
 use tallyproof_registry::{AgentEntry, PublicKey};
-
-use crate::deadlines::ledger_deadline;
-use crate::refusal::Refusal;
-use crate::tables::{self, WHY_REQUESTS as REQUESTS};
+use tallyproof_serving::deadlines::ledger_deadline;
+use tallyproof_serving::refusal::Refusal;
+use tallyproof_tables::{self as tables, WHY_REQUESTS as REQUESTS};
 
 /// Far longer than an analyst waits, since the queriers' clocks may differ.
 const KEPT_FOR: SignedDuration = SignedDuration::from_mins(5);

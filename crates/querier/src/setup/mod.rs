@@ -10,9 +10,9 @@ use tallyproof_api::client::ClientConfig;
 use tallyproof_api::token;
 use tallyproof_files as files;
 use tallyproof_registry::{Registry, SecretKey};
+use tallyproof_serving::config::{self, Peer, QuerierConfig};
 
 use self::certificates::Authority;
-use crate::config::{self, Peer, QuerierConfig};
 
 /// Where one querier will run.
 #[derive(Clone, Debug)]

@@ -6,8 +6,7 @@
 use std::fmt;
 
 use tallyproof_api::stream::Stream;
-
-use crate::refusal::Refusal;
+use tallyproof_serving::refusal::Refusal;
 
 const MAX_POSITION_BYTES: usize = 24;
 

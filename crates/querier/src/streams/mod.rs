@@ -6,26 +6,25 @@
 
 mod cursor;
 
-use axum::http::StatusCode;
 use bytes::Bytes;
 use jiff::Timestamp;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
+use tallyproof_access::sensitive::{self, Hidden};
 use tallyproof_api::stream::Stream;
 use tallyproof_api::token::Token;
+use tallyproof_hunting::matched::HuntEvent;
 use tallyproof_ledger::{Ledger, Row, Scan, Table};
+use tallyproof_monitors::event_log::LoggedEvent;
+use tallyproof_serving::blocking::run_blocking;
+use tallyproof_serving::deadlines::ledger_deadline;
+use tallyproof_serving::refusal::{Ground, Refusal};
 use tallyproof_sketch::Answer;
+use tallyproof_tables::{self as tables, AUDIT, AuditEntry, EVENT_LOG};
 use utoipa::ToSchema;
 
 pub use self::cursor::Cursor;
-use crate::access::sensitive::{self, Hidden};
-use crate::blocking::run_blocking;
-use crate::deadlines::ledger_deadline;
-use crate::hunts::matched::HuntEvent;
-use crate::monitors::event_log::LoggedEvent;
-use crate::refusal::Refusal;
-use crate::tables::{self, AUDIT, AuditEntry, EVENT_LOG};
 
 pub enum Start {
     Oldest,
@@ -162,5 +161,5 @@ fn rows<T: DeserializeOwned>(
 fn gone() -> Refusal {
     let reason = "this cursor cannot be continued: its line has expired, or was lost in a \
                   restore, or is another fleet's. Start again without it";
-    Refusal::new(StatusCode::GONE, reason)
+    Refusal::new(Ground::Gone, reason)
 }

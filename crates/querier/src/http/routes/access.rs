@@ -7,18 +7,19 @@ use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
+use tallyproof_access::tokens::{CreatedToken, RotatedToken, TokenStore};
 use tallyproof_api::token::{Limits, Made, Role, Token};
 use tallyproof_ledger::{Ledger, Scan};
+use tallyproof_membership::store_list::StoreLists;
+use tallyproof_membership::token_uses;
+use tallyproof_serving::deadlines::ledger_deadline;
+use tallyproof_serving::refusal::Refusal;
+use tallyproof_tables::{self as tables, AUDIT, AuditEntry};
 use utoipa::{IntoParams, ToSchema};
 
 use super::extract::{Admin, Body, Path, Query, Reader, bearer, check_name};
 use super::made::{Choice, Departure};
-use crate::access::tokens::{CreatedToken, RotatedToken, TokenStore};
-use crate::deadlines::ledger_deadline;
-use crate::fleet::store_list::StoreLists;
-use crate::fleet::token_uses;
-use crate::refusal::Refusal;
-use crate::tables::{self, AUDIT, AuditEntry};
+use crate::http::refused::Refused;
 
 #[derive(Deserialize, ToSchema)]
 pub struct NewToken {
@@ -84,7 +85,7 @@ pub async fn tokens(
     State(ledger): State<Ledger>,
     State(tokens): State<Arc<TokenStore>>,
     _: Admin,
-) -> Result<Json<Tokens>, Refusal> {
+) -> Result<Json<Tokens>, Refused> {
     let mut tokens = tokens.list()?;
     for token in tokens.iter_mut().filter(|it| it.role == Role::Agent) {
         token.uses = Some(token_uses::count(&ledger, &token.name)?);
@@ -104,13 +105,15 @@ pub async fn create_token(
     Admin(admin): Admin,
     headers: HeaderMap,
     Body(new): Body<NewToken>,
-) -> Result<(StatusCode, Json<CreatedToken>), Refusal> {
+) -> Result<(StatusCode, Json<CreatedToken>), Refused> {
     check_name("a token's name", &new.name)?;
     if new.role != Role::Agent && new.limits != Limits::default() {
-        return Err(Refusal::bad_request("only a token with the agent role can have those limits"));
+        return Err(
+            Refusal::bad_request("only a token with the agent role can have those limits").into()
+        );
     }
     if new.limits.max_uses == Some(0) {
-        return Err(Refusal::bad_request("allow the token at least one use"));
+        return Err(Refusal::bad_request("allow the token at least one use").into());
     }
     if !new.limits.stores.is_empty() {
         ledger.sync(ledger_deadline()).await?;
@@ -143,11 +146,11 @@ pub async fn rotate_token(
     Path(name): Path,
     headers: HeaderMap,
     Body(rotation): Body<TokenRotation>,
-) -> Result<Json<RotatedToken>, Refusal> {
+) -> Result<Json<RotatedToken>, Refused> {
     check_name("a token's name", &name)?;
     let expires_at = rotation.expires_in_s.map(from_now);
     let by = (&*admin.name, bearer(&headers)?);
-    tokens.rotate(by, &name, rotation.overlap_s, expires_at).await.map(Json)
+    Ok(tokens.rotate(by, &name, rotation.overlap_s, expires_at).await.map(Json)?)
 }
 
 /// Revoke a token
@@ -161,7 +164,7 @@ pub async fn revoke_token(
     Admin(admin): Admin,
     Path(name): Path,
     Query(Choice { made }): Query<Choice>,
-) -> Result<StatusCode, Refusal> {
+) -> Result<StatusCode, Refused> {
     check_name("a token's name", &name)?;
     // A repeat needs no choice, and a token is refused its own revocation whatever it chooses.
     let is_revoked = tokens.list()?.iter().any(|it| it.name == name && it.revoked_at.is_some());
@@ -181,9 +184,9 @@ pub async fn audit(
     State(ledger): State<Ledger>,
     _: Admin,
     Query(page): Query<Page>,
-) -> Result<Json<Audit>, Refusal> {
+) -> Result<Json<Audit>, Refused> {
     if page.before.as_ref().is_some_and(|before| before.len() > 64) {
-        return Err(Refusal::bad_request("`before` must be the `next` of an earlier page"));
+        return Err(Refusal::bad_request("`before` must be the `next` of an earlier page").into());
     }
     let limit = page.limit.unwrap_or(100).clamp(1, 1000);
     let scan = Scan { after: page.before, reverse: true, limit, ..Scan::default() };

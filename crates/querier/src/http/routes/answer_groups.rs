@@ -5,15 +5,16 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use tallyproof_ledger::Ledger;
+use tallyproof_membership::registry::Fleet;
+use tallyproof_serving::blocking::run_queued;
+use tallyproof_serving::deadlines::ledger_deadline;
+use tallyproof_serving::refusal::Refusal;
 use tallyproof_sketch::{GroupPage, HostLists, values::Paging};
 
 use super::answer_hosts::unreadable;
 use super::extract::{Path, Query, Reader};
 use super::queries::if_allowed;
-use crate::blocking::run_queued;
-use crate::deadlines::ledger_deadline;
-use crate::fleet::registry::Fleet;
-use crate::refusal::Refusal;
+use crate::http::refused::Refused;
 
 const NO_GROUPS: &str = "this answer has no `group_by`, or is from a release that only estimated its \
     groups: ask again with `group_by`";
@@ -31,7 +32,7 @@ pub async fn list(
     Reader(token): Reader,
     Path(id): Path,
     Query(paging): Query<Paging>,
-) -> Result<Json<GroupPage>, Refusal> {
+) -> Result<Json<GroupPage>, Refused> {
     let evidence = ledger.evidence_to_show(&id, ledger_deadline()).await?;
     let evidence = if_allowed(&ledger, &token, evidence).await?;
     let registry = fleet.registry_for(&id).await?;

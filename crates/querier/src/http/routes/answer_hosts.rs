@@ -10,7 +10,11 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tallyproof_api::token::Token;
 use tallyproof_ledger::Ledger;
+use tallyproof_membership::registry::Fleet;
 use tallyproof_registry::{AgentId, Registry};
+use tallyproof_serving::blocking::run_queued;
+use tallyproof_serving::deadlines::ledger_deadline;
+use tallyproof_serving::refusal::Refusal;
 use tallyproof_sketch::{
     AgentList, HostList, HostLists, HostState, Rejection, ValueOf, values::Shown,
 };
@@ -19,10 +23,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::extract::{Path, Query, Reader};
 use super::queries::{if_allowed, no_answer};
 use super::replies::json_bytes;
-use crate::blocking::run_queued;
-use crate::deadlines::ledger_deadline;
-use crate::fleet::registry::Fleet;
-use crate::refusal::Refusal;
+use crate::http::refused::Refused;
 
 /// The export is streamed in chunks of this many rows, since a whole fleet's is tens of megabytes.
 const ROWS_PER_CHUNK: usize = 512;
@@ -97,7 +98,7 @@ pub async fn list(
     _: Reader,
     Path(id): Path,
     Query(WhichHosts { state }): Query<WhichHosts>,
-) -> Result<Response, Refusal> {
+) -> Result<Response, Refused> {
     let Saved { lists, registry, .. } = read(&ledger, &fleet, &id, Some(state), None).await?;
     let json = run_queued(move || serde_json::to_vec(&lists[0].named(&registry))).await;
     Ok(json_bytes(json.expect("names always encode").into()))
@@ -122,7 +123,7 @@ pub async fn export(
     Reader(token): Reader,
     Path(id): Path,
     Query(WhichExport { format, state, host }): Query<WhichExport>,
-) -> Result<Response, Refusal> {
+) -> Result<Response, Refused> {
     let Saved { lists, values, registry } = read(&ledger, &fleet, &id, state, Some(&token)).await?;
     let columns = [COLUMNS, if values.is_some() { VALUE_COLUMNS } else { "" }, "\r\n"].concat();
     let part = host.unwrap_or_default().to_lowercase();

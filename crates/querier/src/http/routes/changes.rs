@@ -1,4 +1,4 @@
-//! The layer that has every route make its change at most once. See [`crate::tables::once`].
+//! The layer that has every route make its change at most once. See [`tallyproof_tables::once`].
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -14,15 +14,16 @@ use futures_util::TryStreamExt;
 use serde::Deserialize;
 use tallyproof_api::changes::{CHANGE_HEADER, NewChangeId, changing};
 use tallyproof_api::lists::upload_time;
+use tallyproof_serving::deadlines::{LAST_RESORT, ledger_deadline};
+use tallyproof_serving::refusal::Refusal;
+use tallyproof_tables::once::{Attempt, ChangeId, held_up};
 use utoipa::IntoParams;
 
 use super::extract::{Query, admit, bearer};
 use super::replies::json_bytes;
 use super::stalls::Stalls;
-use crate::deadlines::{LAST_RESORT, ledger_deadline};
+use crate::http::refused::Refused;
 use crate::http::state::AppState;
-use crate::refusal::Refusal;
-use crate::tables::once::{Attempt, ChangeId, held_up};
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -41,8 +42,8 @@ pub struct Delay {
 pub async fn new_id(
     State(app): State<AppState>,
     parts: Parts,
-    delay: Result<Query<Delay>, Refusal>,
-) -> Result<Json<NewChangeId>, Refusal> {
+    delay: Result<Query<Delay>, Refused>,
+) -> Result<Json<NewChangeId>, Refused> {
     admit(&parts, &app).await?;
     app.ledger.sync(ledger_deadline()).await?;
     let id = ChangeId::new(&app.ledger, app.fleet.current().await.version, delay?.0.age_ms)?;
@@ -53,7 +54,7 @@ pub async fn make_once(
     State((app, stalls)): State<(AppState, Arc<Stalls>)>,
     request: Request,
     next: Next,
-) -> Result<Response, Refusal> {
+) -> Result<Response, Refused> {
     let Some(changing) = changing(request.method().as_str(), request.uri().path()) else {
         return Ok(next.run(request).await);
     };
@@ -66,7 +67,7 @@ pub async fn make_once(
     if deadline <= Instant::now() {
         // A client that is still sending would not see the reply.
         hash(body).await?;
-        return Err(held_up());
+        return Err(held_up().into());
     }
     let mut attempt = Attempt::without_id(app.ledger.clone(), changing, deadline + uploading);
     if let Some(id) = parts.headers.get(CHANGE_HEADER) {
@@ -91,7 +92,7 @@ pub async fn make_once(
     Ok(response)
 }
 
-async fn finish(attempt: &Attempt, response: Response) -> Result<Response, Refusal> {
+async fn finish(attempt: &Attempt, response: Response) -> Result<Response, Refused> {
     // The other refusals are about this attempt or its caller, and not about the change.
     if !matches!(response.status().as_u16(), 200..300 | 400 | 404 | 409) {
         return Ok(response);

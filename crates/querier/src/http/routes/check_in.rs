@@ -3,36 +3,37 @@
 use std::sync::Arc;
 
 use axum::extract::{Extension, State};
-use axum::http::{StatusCode, header};
+use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use tallyproof_api::enrolment::{Member, RelayViewUpdate};
 use tallyproof_api::handover::Turn;
 use tallyproof_api::identity::CheckIn;
 use tallyproof_api::signed_request::ENCRYPTED;
+use tallyproof_asking::sweeper::{Running, Sweeper};
 use tallyproof_ledger::Ledger;
+use tallyproof_membership::builds::Builds;
+use tallyproof_membership::clones::{Clones, Newcomer};
+use tallyproof_membership::edits::Edits;
+use tallyproof_membership::leases::Leases;
+use tallyproof_membership::new_relays;
+use tallyproof_membership::presence::Presence;
+use tallyproof_membership::registry::Fleet;
+use tallyproof_membership::restore::{keepsake::keepers, recovery::Recovery, renewal::Renewal};
+use tallyproof_overlay::Overlay;
 use tallyproof_presence::Kind;
 use tallyproof_protocol::wire;
 use tallyproof_registry::{RelayId, RelayViewDelta};
+use tallyproof_serving::blocking::run_queued;
+use tallyproof_serving::refusal::Refusal;
 use utoipa::IntoParams;
 
 use super::enrol::repeat_move;
 use super::extract::Query;
 use super::signed::{Enrolled, encrypted_json};
-use crate::asking::sweeper::{Running, Sweeper};
-use crate::blocking::run_queued;
-use crate::fleet::builds::Builds;
-use crate::fleet::clones::{Clones, Newcomer};
-use crate::fleet::edits::Edits;
-use crate::fleet::leases::Leases;
-use crate::fleet::new_relays;
-use crate::fleet::presence::Presence;
-use crate::fleet::registry::Fleet;
-use crate::fleet::restore::{keepsake::keepers, recovery::Recovery, renewal::Renewal};
 use crate::http::connections::Connection;
 use crate::http::downloads::Downloads;
-use crate::overlay::Overlay;
-use crate::refusal::Refusal;
+use crate::http::refused::Refused;
 
 /// The retry delay for a node whose registry version is newer than ours. That lasts only until this
 /// querier catches up or, after a restore, publishes a newer version.
@@ -104,8 +105,8 @@ pub async fn relay_view(
     State(downloads): State<Arc<Downloads>>,
     Enrolled(member, _): Enrolled,
     Query(Have { have, address, certificate, in_touch_ago_s, has_rotations }): Query<Have>,
-) -> Result<Response, Refusal> {
-    let Member::Relay(relay) = member else { return Err(not_yours()) };
+) -> Result<Response, Refused> {
+    let Member::Relay(relay) = member else { return Err(not_yours().into()) };
     let download = downloads.begin(member)?;
     recovery.note_call(relay, in_touch_ago_s).await?;
     renewal.renew_if_lost(have).await?;
@@ -116,7 +117,7 @@ pub async fn relay_view(
     }
     let version = fleet.current().await.version;
     let newest = fleet.newest();
-    let usual_s = crate::fleet::registry::view_checked_every_s(&newest.registry);
+    let usual_s = tallyproof_membership::registry::view_checked_every_s(&newest.registry);
     let usual_s =
         new_relays::try_out(&overlay, &edits, &newest.registry, relay).await.unwrap_or(usual_s);
     let again_in_s = if have > version { WHEN_AHEAD_S } else { usual_s };
@@ -156,8 +157,8 @@ pub async fn store_config(
     Enrolled(member, key): Enrolled,
     Extension(connection): Extension<Arc<Connection>>,
     Query(state): Query<AgentState>,
-) -> Result<Response, Refusal> {
-    let Member::Agent(agent) = member else { return Err(not_yours()) };
+) -> Result<Response, Refused> {
+    let Member::Agent(agent) = member else { return Err(not_yours().into()) };
     let AgentState {
         have,
         unlinked,
@@ -215,5 +216,5 @@ pub async fn store_config(
 }
 
 fn not_yours() -> Refusal {
-    Refusal::new(StatusCode::FORBIDDEN, "agents have store configs, and relays have relay views")
+    Refusal::forbidden("agents have store configs, and relays have relay views")
 }

@@ -9,17 +9,18 @@ use jiff::Timestamp;
 use serde::Deserialize;
 use tallyproof_api::clones::{ADVICE, CloneList, CloneNoted, CloneReport, Dismissed, Sign};
 use tallyproof_api::enrolment::Member;
+use tallyproof_membership::clones::{Clones, Newcomer};
+use tallyproof_membership::edits::Edits;
+use tallyproof_membership::leases::Leases;
+use tallyproof_membership::registry::Fleet;
+use tallyproof_serving::blocking::run_blocking;
+use tallyproof_serving::refusal::Refusal;
 use utoipa::IntoParams;
 
 use super::extract::{Admin, Body, Path, Query, Reader};
 use super::signed::EnrolledOrReplaced;
-use crate::blocking::run_blocking;
-use crate::fleet::clones::{Clones, Newcomer};
-use crate::fleet::edits::Edits;
-use crate::fleet::leases::Leases;
-use crate::fleet::registry::Fleet;
 use crate::http::connections::Connection;
-use crate::refusal::Refusal;
+use crate::http::refused::Refused;
 
 const MAX_MACHINE_CHARS: usize = 200;
 
@@ -47,12 +48,12 @@ pub async fn report(
     Extension(connection): Extension<Arc<Connection>>,
     EnrolledOrReplaced { member, is_replaced, .. }: EnrolledOrReplaced,
     Body(mut report): Body<CloneReport>,
-) -> Result<Json<CloneNoted>, Refusal> {
+) -> Result<Json<CloneNoted>, Refused> {
     let Member::Agent(agent) = member else {
-        return Err(Refusal::new(StatusCode::FORBIDDEN, "only agents have clones"));
+        return Err(Refusal::forbidden("only agents have clones").into());
     };
     if report.sign == Sign::OpenRun {
-        return Err(Refusal::bad_request("only the queriers can tell that a run is open"));
+        return Err(Refusal::bad_request("only the queriers can tell that a run is open").into());
     }
     if is_replaced {
         report.sign = Sign::Replaced;
@@ -86,7 +87,7 @@ pub async fn dismiss(
     State(clones): State<Arc<Clones>>,
     Admin(admin): Admin,
     Path(host): Path,
-) -> Result<StatusCode, Refusal> {
+) -> Result<StatusCode, Refused> {
     let known = edits.look_up("host", &host).await?;
     let id = known.agents.last().ok_or_else(|| super::members::unknown("host", &host))?;
     clones.dismiss(&known.registry.agents[id.index()], &admin.name).await?;
@@ -118,11 +119,11 @@ pub async fn dismiss_open_runs(
     State(clones): State<Arc<Clones>>,
     Admin(admin): Admin,
     Query(Dismissal { since, until, store }): Query<Dismissal>,
-) -> Result<Json<Dismissed>, Refusal> {
+) -> Result<Json<Dismissed>, Refused> {
     if let Some(store) = &store
         && !fleet.registry().stores.iter().any(|it| it.name == *store)
     {
-        return Err(super::members::unknown("store", store));
+        return Err(super::members::unknown("store", store).into());
     }
     let period = since.unwrap_or(Timestamp::UNIX_EPOCH)..=until;
     let hosts = clones.dismiss_open_runs(period, store.as_deref(), &admin.name).await?;

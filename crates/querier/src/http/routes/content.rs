@@ -4,19 +4,20 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
-use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use tallyproof_api::content::ComeAgain;
 use tallyproof_api::enrolment::Member;
+use tallyproof_membership::registry::Fleet;
 use tallyproof_protocol::content::Label;
+use tallyproof_published::content::{Content, Downloader};
+use tallyproof_serving::refusal::{Ground, Refusal};
 use utoipa::ToSchema;
 
 use super::extract::Path;
 use super::signed::Enrolled;
-use crate::content::{Content, Downloader};
-use crate::fleet::registry::Fleet;
-use crate::refusal::Refusal;
+use crate::http::refused::Refused;
+use crate::http::refused::status_of;
 
 #[derive(Serialize, ToSchema)]
 struct Postponed {
@@ -34,8 +35,8 @@ struct Postponed {
 pub async fn labels(
     State(content): State<Arc<Content>>,
     _: Enrolled,
-) -> Result<Json<Vec<Label>>, Refusal> {
-    content.labels().map(Json)
+) -> Result<Json<Vec<Label>>, Refused> {
+    Ok(content.labels().map(Json)?)
 }
 
 /// Download a list, an indicator or their catalogue
@@ -51,20 +52,20 @@ pub async fn pieces(
     State(content): State<Arc<Content>>,
     Enrolled(member, _): Enrolled,
     Path(label): Path,
-) -> Result<Response, Refusal> {
+) -> Result<Response, Refused> {
     let pieces = content.pieces(label.parse().map_err(Refusal::bad_request)?).await?;
     let downloader = match member {
         Member::Relay(relay) => Downloader::Relay(relay),
         Member::Agent(agent) => match fleet.registry().agents.get(agent.index()) {
             Some(entry) => Downloader::HostOf(entry.store),
-            None => return Err(Refusal::not_ready(None)),
+            None => return Err(Refusal::not_ready(None).into()),
         },
     };
     let Err(wait) = content.admit(downloader, pieces.len()) else {
         return Ok(pieces.into_response());
     };
     let reason = "other downloads go first: come again after `again_in_ms`";
-    let refusal = Refusal::new(StatusCode::TOO_MANY_REQUESTS, reason);
+    let refusal = Refusal::new(Ground::TooMany, reason);
     let wait = ComeAgain { again_in_ms: wait.as_millis() as u32 + 1 };
-    Ok((refusal.http, Json(Postponed { refusal, wait })).into_response())
+    Ok((status_of(&refusal), Json(Postponed { refusal, wait })).into_response())
 }

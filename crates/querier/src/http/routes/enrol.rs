@@ -5,35 +5,36 @@ use std::sync::Arc;
 
 use axum::extract::{Extension, State};
 use axum::response::Response;
+use tallyproof_access::tokens::TokenStore;
 use tallyproof_api::enrolment::{
     AgentApplication, Certificate, Member, RelayApplication, RelayIdentity,
 };
 use tallyproof_api::identity::Identity;
 use tallyproof_api::signed_request::ENCRYPTED;
 use tallyproof_api::token::{Reimage, Role, Token};
+use tallyproof_asking::sweeper::Sweeper;
 use tallyproof_ledger::Ledger;
+use tallyproof_membership::bars::{self, Barred};
+use tallyproof_membership::edits::{Edits, Pending};
+use tallyproof_membership::enroller::Enroller;
+use tallyproof_membership::enrolment_request::{EnrolmentRequest, REVOKED};
+use tallyproof_membership::registry::Fleet;
+use tallyproof_membership::relay_addresses;
+use tallyproof_membership::relay_paths::{ZONE_CHANGE, check_zone, zone_change};
+use tallyproof_membership::restore::gate::Gate;
+use tallyproof_membership::restore::recovery::Recovery;
+use tallyproof_membership::turned_away::{self, Applicant};
 use tallyproof_registry::{AgentId, Edit, PublicKey, RelayEntry, RelayId};
+use tallyproof_serving::blocking::run_queued;
+use tallyproof_serving::callers::{self, Limits};
+use tallyproof_serving::refusal::Refusal;
 
 use super::extract::{Body, Claimed, NewAgent, NewRelay, check_name};
 use super::replies::{json_bytes, pending};
 use super::signed::{Signed, encrypted_json};
-use crate::access::tokens::TokenStore;
-use crate::asking::sweeper::Sweeper;
-use crate::blocking::run_queued;
-use crate::callers::{self, Limits};
-use crate::fleet::bars::{self, Barred};
-use crate::fleet::edits::{Edits, Pending};
-use crate::fleet::enroller::Enroller;
-use crate::fleet::enrolment_request::{EnrolmentRequest, REVOKED};
-use crate::fleet::registry::Fleet;
-use crate::fleet::relay_addresses;
-use crate::fleet::relay_paths::{ZONE_CHANGE, check_zone, zone_change};
-use crate::fleet::restore::gate::Gate;
-use crate::fleet::restore::recovery::Recovery;
-use crate::fleet::turned_away::{self, Applicant};
 use crate::http::connections::Connection;
 use crate::http::downloads::Downloads;
-use crate::refusal::Refusal;
+use crate::http::refused::Refused;
 
 const READMIT_RELAY: &str = "relay.readmit";
 
@@ -56,7 +57,7 @@ pub async fn agent(
     NewAgent(token): NewAgent,
     signed: Signed,
     Body(application): Body<AgentApplication>,
-) -> Result<Response, Refusal> {
+) -> Result<Response, Refused> {
     let key = applicant(&signed, application.key).await?;
     check_names(&application)?;
     tokens.learn_voucher_key(&signed.token).await?;
@@ -94,7 +95,7 @@ pub async fn readmit_agent(
     Claimed(certificate): Claimed,
     signed: Signed,
     Body(application): Body<AgentApplication>,
-) -> Result<Response, Refusal> {
+) -> Result<Response, Refused> {
     let key = applicant(&signed, application.key).await?;
     let signer = signer(&fleet, &certificate, &application.terms()).await;
     let (registry, expired) = (fleet.registry(), &enroller.presence.expired);
@@ -102,12 +103,13 @@ pub async fn readmit_agent(
         turned_away::record(&ledger, &fleet, expired, Applicant::of(&registry, id)).await?;
         return Err(Refusal::conflict(
             "this host was expired: an admin must `tallyproof host readmit` it",
-        ));
+        )
+        .into());
     }
     let signer = match signer {
         // A restore may have forgotten the key that signed it.
         Err(refusal) if refusal.is_temporary() || bars::last_restore(&ledger)?.is_none() => {
-            return Err(refusal);
+            return Err(refusal.into());
         }
         signer => signer,
     };
@@ -143,7 +145,8 @@ pub async fn readmit_agent(
         }
         return Err(Refusal::unavailable(
             "the ledger was restored, and does not know yet whether this host was revoked",
-        ));
+        )
+        .into());
     }
     if own.is_none() {
         gate.admit(None)?;
@@ -152,7 +155,9 @@ pub async fn readmit_agent(
         (Some(id), _) if entry(id).since >= certificate.version => Some(id),
         // The certificate proves nothing, but the registry knows the key.
         (Some(id), Err(_)) => Some(id),
-        (None, Err(refusal)) if bars::last_restore(&ledger)?.is_none() => return Err(refusal),
+        (None, Err(refusal)) if bars::last_restore(&ledger)?.is_none() => {
+            return Err(refusal.into());
+        }
         (None, Err(refusal)) => {
             let mut token = vouching(&ledger, &tokens, &application)?;
             // Anybody can sign with a key that the fleet never had.
@@ -187,7 +192,7 @@ pub async fn readmit_agent(
             if let Some(id) = own {
                 edits.revoke(id, entry(id), edits.own_name.clone()).await?;
             }
-            return Err(Refusal::conflict(REVOKED));
+            return Err(Refusal::conflict(REVOKED).into());
         }
         (_, Ok(())) => {
             let store = newest.registry.store_named(&enrolment_request.store);
@@ -225,10 +230,11 @@ pub async fn relay(
     NewRelay(token): NewRelay,
     signed: Signed,
     Body(application): Body<RelayApplication>,
-) -> Result<Response, Refusal> {
+) -> Result<Response, Refused> {
     applicant(&signed, application.key).await?;
     tokens.learn_voucher_key(&signed.token).await?;
-    admit_relay(&ledger, &fleet, &edits, &downloads, application, token.name, "relay.enrol").await
+    Ok(admit_relay(&ledger, &fleet, &edits, &downloads, application, token.name, "relay.enrol")
+        .await?)
 }
 
 /// Take back a relay that a restore has forgotten
@@ -245,7 +251,7 @@ pub async fn readmit_relay(
     Claimed(certificate): Claimed,
     signed: Signed,
     Body(application): Body<RelayApplication>,
-) -> Result<Response, Refusal> {
+) -> Result<Response, Refused> {
     applicant(&signed, application.key).await?;
     let Recovery { ledger, fleet } = &*recovery;
     let signer = signer(fleet, &certificate, &application.terms()).await?;
@@ -258,7 +264,7 @@ pub async fn readmit_relay(
     if known.pending.is_none() && known.registry.relays.iter().all(|it| it.key != application.key) {
         recovery.note_stranger(certificate.version).await?;
     }
-    admit_relay(
+    Ok(admit_relay(
         ledger,
         fleet,
         &edits,
@@ -267,7 +273,7 @@ pub async fn readmit_relay(
         edits.own_name.clone(),
         READMIT_RELAY,
     )
-    .await
+    .await?)
 }
 
 /// The token that vouches for this very enrolment, if it could still make it. It takes no other
@@ -461,16 +467,16 @@ mod tests {
     use tallyproof_api::enrolment::{Voucher, Warrant};
     use tallyproof_ledger::{Change, Changed, with_conditions};
     use tallyproof_registry::SecretKey;
+    use tallyproof_serving::deadlines::ledger_deadline;
+    use tallyproof_tables::{self as tables, PENDING, RESTORES};
 
     use super::*;
-    use crate::deadlines::ledger_deadline;
-    use crate::tables::{self, PENDING, RESTORES};
 
     #[tokio::test(flavor = "multi_thread")]
     async fn a_revocation_that_comes_just_after_a_voucher_is_checked_keeps_its_host_out() {
         let directory = tempfile::tempdir().unwrap();
         let restored = Change::new().put(RESTORES, "1", tables::encode(&0));
-        let ledger = tables::tests::lone_ledger(directory.path(), restored).await;
+        let ledger = tallyproof_serving::testing::lone_ledger(directory.path(), restored).await;
         let tokens = TokenStore::new(ledger.clone(), tallyproof_api::token::hash("first"));
         tokens.learn_voucher_key("first").await.unwrap();
         let by = ("admin", "first");

@@ -11,23 +11,24 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use serde::de::DeserializeOwned;
+use tallyproof_access::tokens::TokenStore;
+use tallyproof_access::trust::Grounds;
 use tallyproof_api::enrolment::Certificate;
 use tallyproof_api::signed_request::RequestSignature;
 use tallyproof_api::token::{Role, Token};
+use tallyproof_membership::restore::gate::Gate;
+use tallyproof_serving::callers::{self, Limits};
+use tallyproof_serving::deadlines::ledger_deadline;
+use tallyproof_serving::freshness;
+pub use tallyproof_serving::names::check_name;
+use tallyproof_serving::refusal::{Ground, Refusal};
+use tallyproof_tables::once;
 
 use super::replies::{await_registry, catch_up, is_read};
-use crate::access::tokens::TokenStore;
-use crate::access::trust::Grounds;
-use crate::callers::{self, Limits};
-use crate::deadlines::ledger_deadline;
-use crate::fleet::restore::gate::Gate;
-use crate::freshness;
 use crate::http::connections::{Connection, Owner};
+use crate::http::refused::Refused;
 use crate::http::shares::is_question;
 use crate::http::state::AppState;
-pub use crate::names::check_name;
-use crate::refusal::Refusal;
-use crate::tables::once;
 
 /// Any other read is marked if it may be out of date. A saved answer never changes, and a stream is
 /// refused unless it is current.
@@ -47,13 +48,13 @@ macro_rules! role {
         );
 
         impl FromRequestParts<AppState> for $name {
-            type Rejection = Refusal;
+            type Rejection = Refused;
 
             async fn from_request_parts(
                 parts: &mut Parts,
                 app: &AppState,
-            ) -> Result<Self, Refusal> {
-                authorize(parts, app, $role).await.map(Self)
+            ) -> Result<Self, Refused> {
+                Ok(authorize(parts, app, $role).await.map(Self)?)
             }
         }
     };
@@ -113,7 +114,7 @@ pub async fn confirm_caller(
     }
     let response = next.run(request).await;
     let confirmed = admitted.0.get().map_or(Ok(()), |secret| tokens.confirm(secret));
-    confirmed.map(|()| response).into_response()
+    confirmed.map(|()| response).map_err(Refused).into_response()
 }
 
 /// Lets in a token of any role, within its share.
@@ -165,16 +166,16 @@ async fn authorize(parts: &Parts, app: &AppState, needed: Role) -> Result<Token,
     let (role, needed) = (token.role.name(), needed.name());
     tracing::warn!(token = token.name, path = parts.uri.path(), "refused for lack of a role");
     let reason = format!("this needs the {needed} role, and {} has {role}", token.name);
-    Err(Refusal::new(StatusCode::FORBIDDEN, reason))
+    Err(Refusal::forbidden(reason))
 }
 
 impl<S: Send + Sync> FromRequestParts<S> for Claimed {
-    type Rejection = Refusal;
+    type Rejection = Refused;
 
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Refusal> {
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Refused> {
         let stranger =
             |()| Refusal::unauthorized("this route is for nodes that were once enrolled");
-        bearer(&parts.headers)?.parse().map(Self).map_err(stranger)
+        Ok(bearer(&parts.headers)?.parse().map(Self).map_err(stranger)?)
     }
 }
 
@@ -195,49 +196,53 @@ async fn within_share(request: Request) -> Result<Request, Refusal> {
 }
 
 impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for Body<T> {
-    type Rejection = Refusal;
+    type Rejection = Refused;
 
-    async fn from_request(request: Request, state: &S) -> Result<Self, Refusal> {
+    async fn from_request(request: Request, state: &S) -> Result<Self, Refused> {
         let signature = request.extensions().get::<RequestSignature>().copied();
         let request = within_share(request).await?;
         let bytes =
             Bytes::from_request(request, state).await.map_err(|error| match error.status() {
                 // It broke off on the way, so another attempt may succeed.
                 StatusCode::BAD_REQUEST => Refusal::unavailable(error.body_text()),
-                status => Refusal::new(status, error.body_text()),
+                _ => Refusal::new(Ground::TooLarge, error.body_text()),
             })?;
         callers::resume().await?;
         if signature.is_some_and(|signature| !signature.covers(&bytes)) {
-            return Err(Refusal::unauthorized("this is not the body that was signed"));
+            return Err(Refusal::unauthorized("this is not the body that was signed").into());
         }
         once::check_body(&bytes)?;
         // serde would also fill a struct from a list.
         if !bytes.trim_ascii_start().starts_with(b"{") {
-            return Err(Refusal::bad_request("the body must be a JSON object: see /openapi.json"));
+            return Err(
+                Refusal::bad_request("the body must be a JSON object: see /openapi.json").into()
+            );
         }
-        serde_json::from_slice(&bytes)
+        Ok(serde_json::from_slice(&bytes)
             .map(Self)
-            .map_err(|error| Refusal::bad_request(format!("fix the JSON body: {error}")))
+            .map_err(|error| Refusal::bad_request(format!("fix the JSON body: {error}")))?)
     }
 }
 
 impl<S: Send + Sync, T: DeserializeOwned> FromRequestParts<S> for Query<T> {
-    type Rejection = Refusal;
+    type Rejection = Refused;
 
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Refusal> {
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Refused> {
         let query = extract::Query::try_from_uri(&parts.uri);
-        query.map(|query| Self(query.0)).map_err(|error| Refusal::bad_request(error.body_text()))
+        Ok(query
+            .map(|query| Self(query.0))
+            .map_err(|error| Refusal::bad_request(error.body_text()))?)
     }
 }
 
 impl<S: Send + Sync> FromRequestParts<S> for Path {
-    type Rejection = Refusal;
+    type Rejection = Refused;
 
-    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Refusal> {
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Refused> {
         match extract::Path::<String>::from_request_parts(parts, state).await {
             Ok(path) if path.len() <= 1024 => Ok(Self(path.0)),
-            Ok(_) => Err(Refusal::not_found("nothing has so long a name")),
-            Err(error) => Err(Refusal::bad_request(error.body_text())),
+            Ok(_) => Err(Refusal::not_found("nothing has so long a name").into()),
+            Err(error) => Err(Refusal::bad_request(error.body_text()).into()),
         }
     }
 }
@@ -246,8 +251,9 @@ impl<S: Send + Sync> FromRequestParts<S> for Path {
 mod tests {
     use std::time::Duration;
 
+    use tallyproof_serving::testing::{overspend, visit};
+
     use super::*;
-    use crate::callers::tests::{overspend, visit};
 
     #[tokio::test(start_paused = true)]
     async fn a_caller_that_holds_many_large_bodies_may_send_only_small_ones() {
@@ -263,7 +269,7 @@ mod tests {
             })
         });
         let send = async |name, bytes| {
-            visit(&callers, name, read(bytes)).await.unwrap().err().map(|it| it.http)
+            visit(&callers, name, read(bytes)).await.unwrap().err().map(|it| it.0.ground)
         };
         let others = async {
             tokio::time::sleep(Duration::from_secs(60)).await;
@@ -273,7 +279,7 @@ mod tests {
             _ = futures_util::future::join_all(held) => unreachable!(),
             refusals = others => refusals,
         };
-        assert_eq!(refusals, [Some(StatusCode::TOO_MANY_REQUESTS), None, None]);
+        assert_eq!(refusals, [Some(Ground::TooMany), None, None]);
         assert_eq!(send("script", 20_000).await, None);
     }
 

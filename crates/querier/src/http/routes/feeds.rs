@@ -7,15 +7,16 @@ use tallyproof_indicators::feed::{
     Doubtful, Feed, FeedLists, MAX_FEED_BYTES, Reading, Taken, Wanted,
 };
 use tallyproof_ledger::Ledger;
+use tallyproof_published::lists;
 use tallyproof_question::list::{ListKind, MAX_ENTRIES};
+use tallyproof_serving::blocking::run_alone;
+use tallyproof_serving::deadlines::ledger_deadline;
+use tallyproof_serving::refusal::Refusal;
 use utoipa::ToSchema;
 
 use super::extract::{Admin, Analyst, Body};
 use super::uploads::Upload;
-use crate::blocking::run_alone;
-use crate::deadlines::ledger_deadline;
-use crate::lists;
-use crate::refusal::Refusal;
+use crate::http::refused::Refused;
 
 /// Leaves room for JSON's escapes.
 pub const MAX_BODY_BYTES: usize = MAX_FEED_BYTES / 4 * 5;
@@ -37,10 +38,10 @@ pub async fn hashes(
     _: Admin,
     room: Upload<MAX_BODY_BYTES>,
     Body(FeedText { text }): Body<FeedText>,
-) -> Result<Json<Taken>, Refusal> {
+) -> Result<Json<Taken>, Refused> {
     let taken =
         run_alone(move || (Feed::read(text.as_bytes()).and_then(Feed::hashes), room).0).await;
-    taken.map(Json).map_err(unreadable)
+    Ok(taken.map(Json).map_err(unreadable)?)
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -75,7 +76,7 @@ pub async fn lists(
     _: Analyst,
     room: Upload<MAX_BODY_BYTES>,
     Body(FeedOfLists { text, kind, column, doubtful, skip_damaged, name }): Body<FeedOfLists>,
-) -> Result<Json<FeedLists>, Refusal> {
+) -> Result<Json<FeedLists>, Refused> {
     let mut earlier = Vec::new();
     if let Some(name) = &name {
         ledger.sync(ledger_deadline()).await?;

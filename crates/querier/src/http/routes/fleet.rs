@@ -7,10 +7,19 @@ use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
 use serde::{Deserialize, Serialize};
+use tallyproof_asking::sweeper::Sweeper;
 use tallyproof_ledger::Ledger;
+use tallyproof_membership::presence::Presence;
+use tallyproof_membership::quarantine::{self, Quarantined};
+use tallyproof_membership::registry::{Fleet, KeptRegistry};
+use tallyproof_membership::relay_addresses::DnsNames;
 use tallyproof_protocol::Health;
 use tallyproof_registry::{Registry, RelayId, StoreId};
+use tallyproof_serving::blocking::run_queued;
+use tallyproof_serving::deadlines::ledger_deadline;
+use tallyproof_serving::refusal::Refusal;
 use tallyproof_sketch::{Evidence, Offence};
+use tallyproof_tables::{self as tables, QUARANTINE};
 use utoipa::{IntoParams, ToSchema};
 
 use super::answer_hosts::unreadable;
@@ -18,15 +27,7 @@ use super::extract::{Admin, Path, Query, Reader};
 use super::members::unknown;
 use super::queries::no_answer;
 use super::replies::json_bytes;
-use crate::asking::sweeper::Sweeper;
-use crate::blocking::run_queued;
-use crate::deadlines::ledger_deadline;
-use crate::fleet::presence::Presence;
-use crate::fleet::quarantine::{self, Quarantined};
-use crate::fleet::registry::{Fleet, KeptRegistry};
-use crate::fleet::relay_addresses::DnsNames;
-use crate::refusal::Refusal;
-use crate::tables::{self, QUARANTINE};
+use crate::http::refused::Refused;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -144,10 +145,10 @@ pub async fn registry(
     State(ledger): State<Ledger>,
     _: Reader,
     Query(WhichRegistry { answer, extract }): Query<WhichRegistry>,
-) -> Result<Response, Refusal> {
+) -> Result<Response, Refused> {
     let kept = match &answer {
         Some(id) => fleet.kept_with(id).await?,
-        None if extract => return Err(Refusal::bad_request("`extract` needs an `answer`")),
+        None if extract => return Err(Refusal::bad_request("`extract` needs an `answer`").into()),
         None => None,
     };
     let kept = kept.and_then(|KeptRegistry { registry, key }| Some((registry, key?)));
@@ -177,7 +178,7 @@ pub async fn relays(
     State(sweeper): State<Arc<Sweeper>>,
     _: Reader,
     Query(WhichRelays { store }): Query<WhichRelays>,
-) -> Result<Json<Relays>, Refusal> {
+) -> Result<Json<Relays>, Refused> {
     let Health { named_relays: named, down_relays, .. } = sweeper.health().await?;
     let down: HashSet<_> = down_relays.into_iter().collect();
     let accused: HashMap<_, _> = named.iter().map(|named| (&named.relay, named.offence)).collect();
@@ -222,7 +223,7 @@ pub async fn stores(
     State(presence): State<Arc<Presence>>,
     State(sweeper): State<Arc<Sweeper>>,
     _: Reader,
-) -> Result<Json<Stores>, Refusal> {
+) -> Result<Json<Stores>, Refused> {
     let Health { unheard_stores, flows, .. } = presence.fill_in(sweeper.health().await?);
     let unheard: HashSet<_> = unheard_stores.into_iter().collect();
     let registry = fleet.registry();
@@ -257,7 +258,7 @@ pub async fn stores(
 pub async fn quarantined(
     State(ledger): State<Ledger>,
     _: Reader,
-) -> Result<Json<Quarantine>, Refusal> {
+) -> Result<Json<Quarantine>, Refused> {
     Ok(Json(Quarantine { relays: tables::all(&ledger, QUARANTINE)? }))
 }
 
@@ -268,9 +269,11 @@ pub async fn proof(
     State(ledger): State<Ledger>,
     _: Reader,
     Path(relay): Path,
-) -> Result<Json<Quarantined>, Refusal> {
+) -> Result<Json<Quarantined>, Refused> {
     ledger.sync(ledger_deadline()).await?;
-    tables::get(&ledger, QUARANTINE, &relay)?.map(Json).ok_or_else(|| not_quarantined(&relay))
+    Ok(tables::get(&ledger, QUARANTINE, &relay)?
+        .map(Json)
+        .ok_or_else(|| not_quarantined(&relay))?)
 }
 
 /// Lift one relay's quarantine
@@ -282,9 +285,13 @@ pub async fn lift(
     State(ledger): State<Ledger>,
     Admin(admin): Admin,
     Path(relay): Path,
-) -> Result<Json<Lifted>, Refusal> {
+) -> Result<Json<Lifted>, Refused> {
     let lifted = quarantine::lift(&ledger, &admin.name, Some(&relay)).await?;
-    if lifted.is_empty() { Err(not_quarantined(&relay)) } else { Ok(Json(Lifted { lifted })) }
+    if lifted.is_empty() {
+        Err(not_quarantined(&relay).into())
+    } else {
+        Ok(Json(Lifted { lifted }))
+    }
 }
 
 /// Lift every quarantine
@@ -295,7 +302,7 @@ pub async fn lift(
 pub async fn lift_all(
     State(ledger): State<Ledger>,
     Admin(admin): Admin,
-) -> Result<Json<Lifted>, Refusal> {
+) -> Result<Json<Lifted>, Refused> {
     Ok(Json(Lifted { lifted: quarantine::lift(&ledger, &admin.name, None).await? }))
 }
 

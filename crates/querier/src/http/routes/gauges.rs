@@ -7,15 +7,15 @@ use prometheus::{Gauge, IntCounterVec, IntGaugeVec, Opts, Registry, TextEncoder}
 use tallyproof_api::monitor::{BlindSpot::StoresUnheard, Health, Monitor};
 use tallyproof_api::outages::OutageState;
 use tallyproof_api::token::Role;
+use tallyproof_membership::quarantine;
+use tallyproof_membership::restore::gate::Gate;
+use tallyproof_monitors as monitors;
 use tallyproof_presence::State;
 use tallyproof_protocol::Querier;
 use tallyproof_registry::ExtraPath;
+use tallyproof_serving::metrics::{new_registry, register};
 
-use crate::fleet::quarantine;
-use crate::fleet::restore::gate::Gate;
 use crate::http::state::AppState;
-use crate::metrics::{new_registry, register};
-use crate::monitors;
 
 /// Renders the counters, and gauges that are read at the time of the call.
 pub async fn render(app: &AppState, secret: &str) -> String {

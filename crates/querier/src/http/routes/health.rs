@@ -9,16 +9,17 @@ use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
 use tallyproof_api::restore::Stage;
 use tallyproof_ledger::Ledger;
+use tallyproof_membership::registry::Fleet;
+use tallyproof_membership::restore::mark::Mark;
+use tallyproof_overlay::Overlay;
+use tallyproof_serving::config::QuerierConfig;
+use tallyproof_serving::refusal::Refusal;
 use utoipa::{IntoParams, ToSchema};
 
 use super::extract::{Query, Reader, bearer};
 use super::gauges;
-use crate::config::QuerierConfig;
-use crate::fleet::registry::Fleet;
-use crate::fleet::restore::mark::Mark;
+use crate::http::refused::Refused;
 use crate::http::state::AppState;
-use crate::overlay::Overlay;
-use crate::refusal::Refusal;
 
 #[derive(Serialize, ToSchema)]
 pub struct QuerierStatus {
@@ -93,16 +94,16 @@ pub async fn readyz(
     State(ledger): State<Ledger>,
     State(fleet): State<Arc<Fleet>>,
     Query(Readiness { saving }): Query<Readiness>,
-) -> Result<&'static str, Refusal> {
+) -> Result<&'static str, Refused> {
     match if saving == Some(false) { ledger.serving_status() } else { ledger.saving_status() } {
         status if status.ready && fleet.in_force().is_some() => {
             fleet.check_roll_call()?;
             if Mark::read(&ledger)?.is_some_and(|(mark, _)| mark.stage != Stage::Unconfirmed) {
-                return Err(Refusal::not_ready(Some("it is finishing a restore".into())));
+                return Err(Refusal::not_ready(Some("it is finishing a restore".into())).into());
             }
-            fleet.check_repeated().map(|()| "ready\n")
+            Ok(fleet.check_repeated().map(|()| "ready\n")?)
         }
-        status => Err(Refusal::not_ready(status.reason)),
+        status => Err(Refusal::not_ready(status.reason).into()),
     }
 }
 
@@ -113,7 +114,7 @@ pub async fn metrics(
     State(state): State<AppState>,
     _: Reader,
     headers: HeaderMap,
-) -> Result<Response, Refusal> {
+) -> Result<Response, Refused> {
     let format = [(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)];
     Ok((format, gauges::render(&state, bearer(&headers)?).await).into_response())
 }

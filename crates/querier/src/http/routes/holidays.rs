@@ -8,13 +8,14 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use jiff::{SignedDuration, Timestamp};
 use tallyproof_api::holidays::{Holiday, Holidays};
+use tallyproof_membership::opening::Opening;
 use tallyproof_registry::StoreId;
+use tallyproof_serving::deadlines::ledger_deadline;
+use tallyproof_serving::refusal::Refusal;
+use tallyproof_tables as tables;
 
 use super::extract::{Admin, Body, Path, Reader, check_name};
-use crate::deadlines::ledger_deadline;
-use crate::fleet::opening::Opening;
-use crate::refusal::Refusal;
-use crate::tables;
+use crate::http::refused::Refused;
 
 /// Room for the names of thousands of stores.
 pub const MAX_BODY_BYTES: usize = 1 << 20;
@@ -27,7 +28,7 @@ const MAX_HOLIDAYS: usize = 1000;
 pub async fn list(
     State(opening): State<Arc<Opening>>,
     _: Reader,
-) -> Result<Json<Holidays>, Refusal> {
+) -> Result<Json<Holidays>, Refused> {
     let (lapsed, registry) = (opening.leases.lapsed(), opening.fleet.registry());
     let stores = BTreeSet::from_iter(lapsed.iter().map(|it| registry.agents[it.index()].store));
     let overdue = stores.iter().map(|it| registry.stores[it.index()].name.clone()).collect();
@@ -47,13 +48,14 @@ pub async fn set(
     Admin(admin): Admin,
     Path(name): Path,
     Body(holiday): Body<Holiday>,
-) -> Result<StatusCode, Refusal> {
+) -> Result<StatusCode, Refused> {
     check_name("a holiday's name", &name)?;
     let Holiday { stores, regions, from, until } = &holiday;
     if *until <= Timestamp::now().max(*from) || until.duration_since(*from) > LONGEST {
         return Err(Refusal::bad_request(
             "a holiday ends in the future, within 31 days of its start",
-        ));
+        )
+        .into());
     }
     opening.ledger.sync(ledger_deadline()).await?;
     opening.fleet.current().await;
@@ -66,19 +68,20 @@ pub async fn set(
         [("store", stores, known_stores), ("region", regions, known_regions)]
     {
         if let Some(name) = names.iter().find(|it| !known.contains(&***it)) {
-            return Err(Refusal::not_found(format!("no {kind} is named {name:?}")));
+            return Err(Refusal::not_found(format!("no {kind} is named {name:?}")).into());
         }
     }
     if opening.holidays()?.keys().filter(|it| **it != name).count() >= MAX_HOLIDAYS {
         return Err(Refusal::conflict(
             "there are 1,000 holidays: give several stores the same one",
-        ));
+        )
+        .into());
     }
     let places = Some([&regions[..], stores].concat().join(" ")).filter(|it| !it.is_empty());
     let subject =
         format!("{name}: {} from {from} until {until}", places.as_deref().unwrap_or("all"));
     let change = tables::audited(&admin.name, "holiday.set", &subject);
-    save(&opening, opening.put_holiday(change, &name, Some(&holiday))?).await
+    Ok(save(&opening, opening.put_holiday(change, &name, Some(&holiday))?).await?)
 }
 
 /// Cancel a holiday
@@ -90,13 +93,13 @@ pub async fn cancel(
     State(opening): State<Arc<Opening>>,
     Admin(admin): Admin,
     Path(name): Path,
-) -> Result<StatusCode, Refusal> {
+) -> Result<StatusCode, Refused> {
     opening.ledger.sync(ledger_deadline()).await?;
     if !opening.holidays()?.contains_key(&name) {
-        return Err(Refusal::not_found(format!("no holiday is named {name:?}")));
+        return Err(Refusal::not_found(format!("no holiday is named {name:?}")).into());
     }
     let change = tables::audited(&admin.name, "holiday.cancel", &name);
-    save(&opening, opening.put_holiday(change, &name, None)?).await
+    Ok(save(&opening, opening.put_holiday(change, &name, None)?).await?)
 }
 
 async fn save(

@@ -6,18 +6,19 @@ use axum::Json;
 use axum::extract::State;
 use serde::Deserialize;
 use tallyproof_api::hosts::{HostPage, HostState, ListedHost};
+use tallyproof_asking::sweeper::Sweeper;
+use tallyproof_membership::leases::Leases;
+use tallyproof_membership::presence::Presence;
+use tallyproof_membership::presence::hosts::Snapshot;
+use tallyproof_membership::registry::Fleet;
 use tallyproof_registry::AgentId;
+use tallyproof_serving::blocking::run_queued;
+use tallyproof_serving::freshness;
+use tallyproof_serving::refusal::Refusal;
 use utoipa::IntoParams;
 
 use super::extract::{Query, Reader};
-use crate::asking::sweeper::Sweeper;
-use crate::blocking::run_queued;
-use crate::fleet::leases::Leases;
-use crate::fleet::presence::Presence;
-use crate::fleet::presence::hosts::Snapshot;
-use crate::fleet::registry::Fleet;
-use crate::freshness;
-use crate::refusal::Refusal;
+use crate::http::refused::Refused;
 
 const MAX_PAGE: usize = 10_000;
 /// The most hosts examined for one page, which bounds its time.
@@ -46,7 +47,7 @@ pub async fn list(
     State(sweeper): State<Arc<Sweeper>>,
     _: Reader,
     Query(filter): Query<Filter>,
-) -> Result<Json<HostPage>, Refusal> {
+) -> Result<Json<HostPage>, Refused> {
     leases.refresh().await?;
     let (snapshot, registry) =
         (Snapshot::take(presence.clone(), sweeper.last_sweep()).await?, fleet.registry());

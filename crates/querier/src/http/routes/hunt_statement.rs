@@ -6,27 +6,28 @@ use axum::extract::State;
 use axum::response::Response;
 use serde::Deserialize;
 use serde_json::json;
+use tallyproof_access::sensitive;
 use tallyproof_api::hunt_statement::{Findings, SignedMatch, SignedStatement, Statement};
 use tallyproof_api::hunts::{Hunt, HuntValues, HuntedState};
 use tallyproof_api::sensitive::first_read;
+use tallyproof_hunting::report;
+use tallyproof_hunting::rows::{Matches, WhichRows};
+use tallyproof_hunting::shelf::Loaded;
+use tallyproof_hunting::stored::{now_s, time};
 use tallyproof_hunts::{AND_MORE, Row, SIGNED_MATCHES};
 use tallyproof_ledger::Ledger;
+use tallyproof_membership::registry::Fleet;
 use tallyproof_registry::Registry;
+use tallyproof_serving::blocking::run_queued;
+use tallyproof_serving::refusal::Refusal;
 use tallyproof_sketch::values::{Order, Paging, canonical};
+use tallyproof_tables as tables;
 use utoipa::IntoParams;
 
 use super::extract::{Path, Query, Reader};
 use super::hunts::Hunts;
 use super::replies::json_bytes;
-use crate::access::sensitive;
-use crate::blocking::run_queued;
-use crate::fleet::registry::Fleet;
-use crate::hunts::report;
-use crate::hunts::rows::{Matches, WhichRows};
-use crate::hunts::shelf::Loaded;
-use crate::hunts::stored::{now_s, time};
-use crate::refusal::Refusal;
-use crate::tables;
+use crate::http::refused::Refused;
 
 const PENDING_NAMED: usize = 100;
 
@@ -53,7 +54,7 @@ pub async fn sign(
     Reader(token): Reader,
     Path(name): Path,
     Query(which): Query<WhichFindings>,
-) -> Result<Response, Refusal> {
+) -> Result<Response, Refused> {
     let hunt = Hunt { progress: Vec::new(), webhook: None, ..hunts.describe(&name).await? };
     let (definition, loaded, registry) = hunts.find(&name).await?;
     if which.sensitive {

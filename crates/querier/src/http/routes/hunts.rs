@@ -14,30 +14,31 @@ use tallyproof_api::hunts::{
     Hunt, HuntAnswers, HuntAsks, HuntHosts, HuntPage, HuntValues, HuntedState, NewHunt, Pending,
 };
 use tallyproof_api::token::Token;
+use tallyproof_asking::sweeper::Sweeper;
+use tallyproof_hunting::report::{self, FleetNow};
+use tallyproof_hunting::rows::{Matches, WhichRows};
+use tallyproof_hunting::shelf::{Loaded, Shelf};
+use tallyproof_hunting::start::Started;
+use tallyproof_hunting::stored::Definition;
+use tallyproof_hunting::{calls, start};
 use tallyproof_hunts::{Hosts, MAX_REPLY_BYTES, Results, Row};
+use tallyproof_membership::presence::Presence;
+use tallyproof_membership::presence::hosts::Snapshot;
+use tallyproof_overlay::Overlay;
 use tallyproof_registry::Registry;
+use tallyproof_serving::blocking::{run_blocking, run_queued};
+use tallyproof_serving::config::QuerierConfig;
+use tallyproof_serving::refusal::Refusal;
 use tallyproof_sketch::values::Paging;
+use tallyproof_tables as tables;
 use utoipa::{IntoParams, ToSchema};
 
 use super::answer_hosts::not_formula;
 use super::extract::{Analyst, Body, Path, Query, Reader, check_name};
 use super::replies::json_bytes;
 use super::signed::{Enrolled, encrypted_json};
-use crate::asking::sweeper::Sweeper;
-use crate::blocking::{run_blocking, run_queued};
-use crate::config::QuerierConfig;
-use crate::fleet::presence::Presence;
-use crate::fleet::presence::hosts::Snapshot;
+use crate::http::refused::Refused;
 use crate::http::state::AppState;
-use crate::hunts::report::{self, FleetNow};
-use crate::hunts::rows::{Matches, WhichRows};
-use crate::hunts::shelf::{Loaded, Shelf};
-use crate::hunts::start::Started;
-use crate::hunts::stored::Definition;
-use crate::hunts::{calls, start};
-use crate::overlay::Overlay;
-use crate::refusal::Refusal;
-use crate::tables;
 
 /// Replies come in hex.
 pub const MAX_CALL_BYTES: usize = 2 * MAX_REPLY_BYTES + 1024;
@@ -146,7 +147,7 @@ pub async fn list(
     State(shelf): State<Arc<Shelf>>,
     _: Reader,
     Query(WhichHunts { limit, after }): Query<WhichHunts>,
-) -> Result<Json<HuntPage>, Refusal> {
+) -> Result<Json<HuntPage>, Refused> {
     let all = shelf.definitions().await?;
     let (mut all, mut hunts) = (Vec::from_iter(all.iter()), Vec::new());
     all.sort_by_key(|it| (it.closed.is_some(), Reverse(it.terms.started_s)));
@@ -177,7 +178,7 @@ pub async fn begin(
     Analyst(token): Analyst,
     Path(name): Path,
     Body(new): Body<NewHunt>,
-) -> Result<Json<Hunt>, Refusal> {
+) -> Result<Json<Hunt>, Refused> {
     check_name(NAME, &name)?;
     let fleet = (&hunts.shelf, hunts.snapshot().await?);
     let started = start::start(fleet, (&overlay, config.console_url()), &token, (&name, new));
@@ -199,8 +200,8 @@ pub async fn show(
     State(hunts): State<Hunts>,
     _: Reader,
     Path(name): Path,
-) -> Result<Json<Hunt>, Refusal> {
-    hunts.describe(&name).await.map(Json)
+) -> Result<Json<Hunt>, Refused> {
+    Ok(hunts.describe(&name).await.map(Json)?)
 }
 
 /// Stop a hunt
@@ -212,9 +213,9 @@ pub async fn stop(
     State(shelf): State<Arc<Shelf>>,
     Analyst(token): Analyst,
     Path(name): Path,
-) -> Result<StatusCode, Refusal> {
+) -> Result<StatusCode, Refused> {
     check_name(NAME, &name)?;
-    start::stop(&shelf.ledger, &token, &name).await.map(|()| StatusCode::NO_CONTENT)
+    Ok(start::stop(&shelf.ledger, &token, &name).await.map(|()| StatusCode::NO_CONTENT)?)
 }
 
 /// List a hunt's hosts
@@ -226,7 +227,7 @@ pub async fn hosts(
     Reader(token): Reader,
     Path(name): Path,
     Query(WhichHosts { state, why, value }): Query<WhichHosts>,
-) -> Result<Response, Refusal> {
+) -> Result<Response, Refused> {
     let (definition, loaded, registry) = hunts.find(&name).await?;
     let agents: Hosts = match (state, why, value) {
         (_, None, None) => loaded.read(move |it| report::hosts_in(it, state)).await,
@@ -245,14 +246,14 @@ pub async fn hosts(
                 (hunts.shelf.ledger.clone(), WhichRows { value, ..<_>::default() });
             let find = move || {
                 let mut matches = Matches::new(ledger, loaded, &which)?;
-                let found = std::iter::from_fn(|| matches.next().transpose());
+                let found = std::iter::from_fn(|| matches.next_match().transpose());
                 found.map(|it| Ok(it?.0.agent.0)).collect::<Result<_, Refusal>>()
             };
             run_blocking(find).await?
         }
         _ => {
             let reason = "`why` goes with `state=pending`, and `value` with `state=matched`";
-            return Err(Refusal::bad_request(reason));
+            return Err(Refusal::bad_request(reason).into());
         }
     };
     let encode = move || tables::encode(&HuntHosts { hosts: report::names(agents, &registry) });
@@ -271,7 +272,7 @@ pub async fn values(
     Reader(token): Reader,
     Path(name): Path,
     Query(paging): Query<Paging>,
-) -> Result<Json<HuntValues>, Refusal> {
+) -> Result<Json<HuntValues>, Refused> {
     let (definition, loaded, registry) = hunts.find(&name).await?;
     hunts.check_whole(&token, &definition)?;
     Ok(Json(loaded.read(move |it| report::values(it, paging, &registry)).await))
@@ -293,7 +294,7 @@ pub async fn rows(
     Path(name): Path,
     Query(WhichFormat { format }): Query<WhichFormat>,
     Query(which): Query<WhichRows>,
-) -> Result<Response, Refusal> {
+) -> Result<Response, Refused> {
     let ((definition, loaded, registry), ledger) =
         (hunts.find(&name).await?, hunts.shelf.ledger.clone());
     let hidden = start::hidden_from(&ledger, &token, &definition.terms)?;
@@ -355,9 +356,9 @@ pub async fn call(
     State(shelf): State<Arc<Shelf>>,
     Enrolled(member, key): Enrolled,
     Body(answers): Body<HuntAnswers>,
-) -> Result<Response, Refusal> {
+) -> Result<Response, Refused> {
     let Member::Agent(agent) = member else {
-        return Err(Refusal::forbidden("only agents answer hunts"));
+        return Err(Refusal::forbidden("only agents answer hunts").into());
     };
     Ok(encrypted_json(key, &calls::take(shelf, agent, answers).await?))
 }

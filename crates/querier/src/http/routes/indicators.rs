@@ -7,14 +7,15 @@ use serde::{Deserialize, Serialize};
 use tallyproof_api::indicators::Published;
 use tallyproof_indicators::{Definition, MAX_DEFINITION_BYTES};
 use tallyproof_ledger::Ledger;
+use tallyproof_published::indicators;
+use tallyproof_serving::deadlines::ledger_deadline;
+use tallyproof_serving::refusal::Refusal;
+use tallyproof_tables::{self as tables, INDICATOR_DEFINITIONS, INDICATORS};
 use utoipa::ToSchema;
 
 use super::extract::{Admin, Body, Path, Reader, check_name};
 use super::replies::catch_up;
-use crate::deadlines::ledger_deadline;
-use crate::indicators;
-use crate::refusal::Refusal;
-use crate::tables::{self, INDICATOR_DEFINITIONS, INDICATORS};
+use crate::http::refused::Refused;
 
 /// Leaves room for JSON's escapes.
 pub const MAX_BODY_BYTES: usize = 3 * MAX_DEFINITION_BYTES;
@@ -67,7 +68,7 @@ pub struct IndicatorInFull {
 pub async fn list(
     State(ledger): State<Ledger>,
     _: Reader,
-) -> Result<Json<IndicatorListing>, Refusal> {
+) -> Result<Json<IndicatorListing>, Refused> {
     let mut indicators: Vec<Published> = tables::all(&ledger, INDICATORS)?;
     indicators.sort_by_key(|it| std::cmp::Reverse(it.published.version));
     let listed = |published: Published| Listed { covers: published.covers(), published };
@@ -83,7 +84,7 @@ pub async fn show(
     State(ledger): State<Ledger>,
     _: Reader,
     Path(name): Path,
-) -> Result<Json<IndicatorInFull>, Refusal> {
+) -> Result<Json<IndicatorInFull>, Refused> {
     check_name("an indicator's name", &name)?;
     if indicators::named(&ledger, &name).is_ok() {
         catch_up(&ledger).await;
@@ -109,11 +110,11 @@ pub async fn publish(
     Admin(admin): Admin,
     Path(name): Path,
     Body(NewIndicator { description, yara, hashes, paths }): Body<NewIndicator>,
-) -> Result<(StatusCode, Json<Published>), Refusal> {
+) -> Result<(StatusCode, Json<Published>), Refused> {
     check_name("an indicator's name", &name)?;
     if description.len() > MAX_DESCRIPTION_BYTES {
         let reason = format!("a description may have {MAX_DESCRIPTION_BYTES} bytes");
-        return Err(Refusal::bad_request(reason));
+        return Err(Refusal::bad_request(reason).into());
     }
     let definition = Definition { yara, hashes, paths };
     let (published, is_new) =
@@ -131,7 +132,7 @@ pub async fn withdraw(
     State(ledger): State<Ledger>,
     Admin(admin): Admin,
     Path(name): Path,
-) -> Result<StatusCode, Refusal> {
+) -> Result<StatusCode, Refused> {
     check_name("an indicator's name", &name)?;
     indicators::withdraw(&ledger, &admin.name, &name).await?;
     Ok(StatusCode::NO_CONTENT)

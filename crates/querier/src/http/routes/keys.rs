@@ -9,18 +9,18 @@ use jiff::Timestamp;
 use serde::Deserialize;
 use tallyproof_api::keys::{KeyState, KeyStatus, RotationBegun};
 use tallyproof_ledger::Ledger;
+use tallyproof_membership::edits::{self, pending_key};
+use tallyproof_membership::outsiders::Outsiders;
+use tallyproof_membership::registry::Fleet;
+use tallyproof_membership::rotation::{Rotator, SUBJECT};
+use tallyproof_membership::rotation_due::leavers;
 use tallyproof_registry::{Edit, RotationStep};
+use tallyproof_serving::blocking::run_queued;
+use tallyproof_tables::{self as tables, PENDING};
 use utoipa::ToSchema;
 
 use super::extract::{Admin, Body, Reader};
-use crate::blocking::run_queued;
-use crate::fleet::edits::{self, pending_key};
-use crate::fleet::outsiders::Outsiders;
-use crate::fleet::registry::Fleet;
-use crate::fleet::rotation::{Rotator, SUBJECT};
-use crate::fleet::rotation_due::leavers;
-use crate::refusal::Refusal;
-use crate::tables::{self, PENDING};
+use crate::http::refused::Refused;
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -39,7 +39,7 @@ pub async fn show(
     State(rotator): State<Arc<Rotator>>,
     State(outsiders): State<Arc<Outsiders>>,
     _: Reader,
-) -> Result<Json<KeyStatus>, Refusal> {
+) -> Result<Json<KeyStatus>, Refused> {
     // Read the pending edit before the registry, so that a step being applied right now appears in
     // at least one of them.
     let pending: Option<edits::Pending> =
@@ -82,7 +82,7 @@ pub async fn rotate(
     State(rotator): State<Arc<Rotator>>,
     Admin(admin): Admin,
     Body(RotationRequest { force }): Body<RotationRequest>,
-) -> Result<(StatusCode, Json<RotationBegun>), Refusal> {
+) -> Result<(StatusCode, Json<RotationBegun>), Refused> {
     let staged_key = rotator.stage(admin.name, force).await?;
     Ok((StatusCode::ACCEPTED, Json(RotationBegun { staged_key })))
 }

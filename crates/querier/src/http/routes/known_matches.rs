@@ -6,19 +6,20 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use tallyproof_api::hosts::HostState;
+use tallyproof_asking::sweeper::Sweeper;
 use tallyproof_ledger::Ledger;
+use tallyproof_membership::presence::Presence;
+use tallyproof_membership::presence::hosts::Snapshot;
+use tallyproof_membership::registry::Fleet;
+use tallyproof_monitors::known::{self, KnownMatch};
 use tallyproof_registry::{AgentEntry, AgentId, Registry};
+use tallyproof_serving::blocking::run_queued;
+use tallyproof_serving::refusal::Refusal;
 
 use super::answer_hosts::not_formula;
 use super::extract::{Path, Reader, check_name};
 use super::monitors::NAME;
-use crate::asking::sweeper::Sweeper;
-use crate::blocking::run_queued;
-use crate::fleet::presence::Presence;
-use crate::fleet::presence::hosts::Snapshot;
-use crate::fleet::registry::Fleet;
-use crate::monitors::known::{self, KnownMatch};
-use crate::refusal::Refusal;
+use crate::http::refused::Refused;
 
 const COLUMNS: [&str; 6] = ["host", "store", "region", "confirmed", "last_matched_at", "state"];
 
@@ -37,13 +38,13 @@ pub async fn export(
     State(sweeper): State<Arc<Sweeper>>,
     _: Reader,
     Path(name): Path,
-) -> Result<Response, Refusal> {
+) -> Result<Response, Refused> {
     check_name(NAME, &name)?;
     let matches = known::matches(&ledger, &name).await?;
     let snapshot = Snapshot::take(presence, sweeper.last_sweep()).await?;
     let registry = fleet.current().await;
     if matches.iter().any(|it| it.agent.index() >= registry.agents.len()) {
-        return Err(Refusal::unavailable("this querier's registry is behind the monitor"));
+        return Err(Refusal::unavailable("this querier's registry is behind the monitor").into());
     }
     let csv =
         run_queued(move || write(matches, &registry, |id, entry| snapshot.state(id, entry))).await;

@@ -4,15 +4,15 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use axum::response::Response;
+use tallyproof_asking::sweeper::Sweeper;
 use tallyproof_ledger::Ledger;
+use tallyproof_serving::deadlines::ledger_deadline;
 use tallyproof_sketch::LateRecord;
 
 use super::extract::{Path, Reader};
 use super::queries::{if_allowed, parse_answer};
 use super::replies::json_bytes;
-use crate::asking::sweeper::Sweeper;
-use crate::deadlines::ledger_deadline;
-use crate::refusal::Refusal;
+use crate::http::refused::Refused;
 
 /// Read a saved answer's late record
 ///
@@ -27,8 +27,8 @@ pub async fn record(
     State(sweeper): State<Arc<Sweeper>>,
     Reader(token): Reader,
     Path(id): Path,
-) -> Result<Response, Refusal> {
+) -> Result<Response, Refused> {
     let saved = ledger.answer_to_show(&id, ledger_deadline()).await?;
     let answer = parse_answer(&if_allowed(&ledger, &token, saved).await?)?;
-    sweeper.late_record(&answer).await.map(json_bytes)
+    Ok(sweeper.late_record(&answer).await.map(json_bytes)?)
 }

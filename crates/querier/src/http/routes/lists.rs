@@ -6,26 +6,28 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
+use tallyproof_access::sensitive;
 use tallyproof_api::lists::{
     AllLists, NamedList, NewFamily, NewList, Publication, PublishedFamily, PublishedList,
     ShownList, is_named_after, of_kind,
 };
 use tallyproof_api::token::{Role, Token};
 use tallyproof_ledger::Ledger;
+use tallyproof_monitors::owners;
+use tallyproof_monitors::stored::{DEFINITIONS, Definition};
+use tallyproof_published::lists;
 use tallyproof_question::Question;
 use tallyproof_question::list::ListKind;
+use tallyproof_serving::deadlines::ledger_deadline;
+use tallyproof_serving::refusal::Refusal;
+use tallyproof_tables as tables;
+use tallyproof_tables::once;
 use utoipa::IntoParams;
 
 use super::extract::{Analyst, Body, Path, Query, Reader, check_name};
 use super::questions::NamedQuestion;
 use super::uploads::Upload;
-use crate::access::sensitive;
-use crate::deadlines::ledger_deadline;
-use crate::monitors::owners;
-use crate::monitors::stored::{DEFINITIONS, Definition};
-use crate::refusal::Refusal;
-use crate::tables::once;
-use crate::{lists, tables};
+use crate::http::refused::Refused;
 
 /// Holds 200,000 of the longest hashes.
 pub const MAX_BODY_BYTES: usize = 32 << 20;
@@ -43,7 +45,7 @@ pub struct Wanted {
 /// List the lists that are in force
 #[utoipa::path(get, path = "/v1/lists", tag = "lists", operation_id = "list_lists",
     responses((status = 200, description = "The newest version of each.", body = AllLists)))]
-pub async fn list(State(ledger): State<Ledger>, _: Reader) -> Result<Json<AllLists>, Refusal> {
+pub async fn list(State(ledger): State<Ledger>, _: Reader) -> Result<Json<AllLists>, Refused> {
     Ok(Json(AllLists { lists: lists::all(&ledger)?.into_iter().map(Into::into).collect() }))
 }
 
@@ -56,7 +58,7 @@ pub async fn show(
     _: Reader,
     Path(name): Path,
     Query(wanted): Query<Wanted>,
-) -> Result<Json<ShownList>, Refusal> {
+) -> Result<Json<ShownList>, Refused> {
     check_name(NAME, &name)?;
     if lists::named(&ledger, &name).is_err() {
         ledger.sync(ledger_deadline()).await?;
@@ -84,7 +86,7 @@ pub async fn publish(
     Path(name): Path,
     _room: Upload<MAX_BODY_BYTES>,
     Body(new): Body<NewList>,
-) -> Result<(StatusCode, Json<ShownList>), Refusal> {
+) -> Result<(StatusCode, Json<ShownList>), Refused> {
     let only = |mut all: Vec<Publication>| all.remove(0).list;
     publish_all(&ledger, &by, None, vec![NamedList { name, list: new }], only).await
 }
@@ -103,12 +105,12 @@ pub async fn publish_family(
     Path(name): Path,
     _room: Upload<MAX_FAMILY_BYTES>,
     Body(NewFamily { lists, adopt }): Body<NewFamily>,
-) -> Result<(StatusCode, Json<PublishedFamily>), Refusal> {
+) -> Result<(StatusCode, Json<PublishedFamily>), Refused> {
     let members = lists.iter().filter(|it| is_named_after(&name, &it.name, it.list.kind));
     if lists.is_empty() || HashSet::<_>::from_iter(members.map(|it| &it.name)).len() < lists.len() {
         return Err(Refusal::bad_request(
             "give one list or more, each once, named as the family is or with `_` and its kind added",
-        ));
+        ).into());
     }
     publish_all(&ledger, &by, Some(lists::Family { name: &name, adopts: adopt }), lists, |lists| {
         PublishedFamily { lists }
@@ -122,22 +124,23 @@ async fn publish_all<T: Serialize>(
     family: Option<lists::Family<'_>>,
     lists: Vec<NamedList>,
     reply: impl Fn(Vec<Publication>) -> T,
-) -> Result<(StatusCode, Json<T>), Refusal> {
+) -> Result<(StatusCode, Json<T>), Refused> {
     lists.iter().try_for_each(|it| check_name(NAME, &it.name))?;
     for owner in lists.iter().filter_map(|it| it.list.owner.as_ref()) {
         if by.role != Role::Admin {
-            return Err(Refusal::forbidden("only an admin can name a list's owner"));
+            return Err(Refusal::forbidden("only an admin can name a list's owner").into());
         }
         if owner.is_empty() || owner.len() > 256 || owner.contains(char::is_control) {
             return Err(Refusal::bad_request(
                 "`owner` must be a token's name, or `person:` and a person's",
-            ));
+            )
+            .into());
         }
     }
     once::add_subjects("lists", &Vec::from_iter(lists.iter().map(|it| it.name.clone()))).await?;
     let may_change = |name: &str, owner: Option<&str>| check_change(ledger, by, name, owner);
     let (status, body) = lists::publish(ledger, &by.name, family, lists, may_change, reply).await?;
-    Ok((status, Json(body)))
+    Ok((StatusCode::from_u16(status as u16).expect("it is numbered as a status"), Json(body)))
 }
 
 /// Withdraw a list
@@ -150,8 +153,8 @@ pub async fn withdraw(
     State(ledger): State<Ledger>,
     Analyst(by): Analyst,
     Path(name): Path,
-) -> Result<StatusCode, Refusal> {
-    withdraw_all(&ledger, &by, &name, |it| it.name == name).await
+) -> Result<StatusCode, Refused> {
+    Ok(withdraw_all(&ledger, &by, &name, |it| it.name == name).await?)
 }
 
 /// Withdraw the lists of one file
@@ -163,9 +166,9 @@ pub async fn withdraw_family(
     State(ledger): State<Ledger>,
     Analyst(by): Analyst,
     Path(name): Path,
-) -> Result<StatusCode, Refusal> {
+) -> Result<StatusCode, Refused> {
     once::add_subjects("lists", &ListKind::ALL.map(|kind| of_kind(&name, kind))).await?;
-    withdraw_all(&ledger, &by, &name, |it| it.goes_by(&name)).await
+    Ok(withdraw_all(&ledger, &by, &name, |it| it.goes_by(&name)).await?)
 }
 
 async fn withdraw_all(
@@ -210,7 +213,7 @@ fn check_change(
             )));
         }
         sensitive::check_question(ledger, by, &question).map_err(|it| {
-            Refusal::new(it.http, format!("{reader} reads the list {name}, and {}", it.reason))
+            Refusal::new(it.ground, format!("{reader} reads the list {name}, and {}", it.reason))
         })?;
     }
     Ok(())

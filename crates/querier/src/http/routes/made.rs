@@ -6,16 +6,15 @@
 use std::collections::BTreeSet;
 
 use serde::Deserialize;
+use tallyproof_access::tokens::TokenStore;
 use tallyproof_api::refusal::RefusalCode;
 use tallyproof_api::token::{Made, Role, Token};
 use tallyproof_ledger::Ledger;
+use tallyproof_monitors::stored::{self, DEFINITIONS, Definition, Stored};
+use tallyproof_serving::deadlines::ledger_deadline;
+use tallyproof_serving::refusal::Refusal;
+use tallyproof_tables as tables;
 use utoipa::IntoParams;
-
-use crate::access::tokens::TokenStore;
-use crate::deadlines::ledger_deadline;
-use crate::monitors::stored::{self, DEFINITIONS, Definition, Stored};
-use crate::refusal::Refusal;
-use crate::tables;
 
 const NAMED_IN_A_REFUSAL: usize = 20;
 

@@ -5,34 +5,34 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
-use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use tallyproof_api::hosts::HostPresence;
 use tallyproof_api::refusal::RefusalCode;
+use tallyproof_asking::sweeper::Sweeper;
 use tallyproof_ledger::{Change, Ledger};
+use tallyproof_membership::bars::{self, Barred};
+use tallyproof_membership::builds::Builds;
+use tallyproof_membership::edits::{Edits, HOST_REMOVAL, Pending, RELAY_REMOVAL};
+use tallyproof_membership::leases::Leases;
+use tallyproof_membership::outsiders::Outsiders;
+use tallyproof_membership::presence::Presence;
+use tallyproof_membership::presence::dormant::Dormancy;
+use tallyproof_membership::presence::hosts::Snapshot;
+use tallyproof_membership::registry::Fleet;
 use tallyproof_protocol::PathState;
 use tallyproof_registry::{AgentId, Edit, PublicKey, QuerierId, Registry};
+use tallyproof_serving::blocking::run_blocking;
+use tallyproof_serving::deadlines::ledger_deadline;
+use tallyproof_serving::refusal::Refusal;
+use tallyproof_tables as tables;
+use tallyproof_tables::once;
 use utoipa::{IntoParams, ToSchema};
 
 use super::extract::{Admin, Body, Path, Query, Reader, check_name};
 use super::replies::{done_once, pending, submit};
-use crate::asking::sweeper::Sweeper;
-use crate::blocking::run_blocking;
-use crate::deadlines::ledger_deadline;
-use crate::fleet::bars::{self, Barred};
-use crate::fleet::builds::Builds;
-use crate::fleet::edits::{Edits, HOST_REMOVAL, Pending, RELAY_REMOVAL};
-use crate::fleet::leases::Leases;
-use crate::fleet::outsiders::Outsiders;
-use crate::fleet::presence::Presence;
-use crate::fleet::presence::dormant::Dormancy;
-use crate::fleet::presence::hosts::Snapshot;
-use crate::fleet::registry::Fleet;
-use crate::refusal::Refusal;
-use crate::tables;
-use crate::tables::once;
+use crate::http::refused::Refused;
 
 const MAX_EXPIRED_AT_ONCE: usize = 10_000;
 /// How long a client goes on repeating a revocation. Versions of the registry are Unix seconds.
@@ -125,7 +125,7 @@ pub async fn host(
     State(sweeper): State<Arc<Sweeper>>,
     _: Reader,
     Path(host): Path,
-) -> Result<Json<Host>, Refusal> {
+) -> Result<Json<Host>, Refused> {
     let known = edits.look_up("host", &host).await?;
     let id = *known.agents.last().ok_or_else(|| unknown("host", &host))?;
     let agent = &known.registry.agents[id.index()];
@@ -167,7 +167,7 @@ pub async fn revoke_host(
     Admin(admin): Admin,
     Path(host): Path,
     Query(Revocation { repeat }): Query<Revocation>,
-) -> Result<Response, Refusal> {
+) -> Result<Response, Refused> {
     let (host, repeat) = once::meant().map_or((host, repeat), |key| (key, true));
     // After a new bar it looks again, for a host that got back in just before that.
     loop {
@@ -199,7 +199,8 @@ pub async fn revoke_host(
                 return Err(Refusal::conflict(format!(
                     "{host} was renamed: revoke {} instead, or its key, {}",
                     agent.host, agent.key.0
-                )));
+                ))
+                .into());
             }
             // With no ID, it may be about this host, or the one that had the name just now.
             let lately = Some(edits.present_version().saturating_sub(REPEATED_FOR_S));
@@ -212,7 +213,8 @@ pub async fn revoke_host(
                      key, {}, or send a change ID",
                     agent.key.0
                 ))
-                .coded(RefusalCode::NameChangedHands));
+                .coded(RefusalCode::NameChangedHands)
+                .into());
             }
             once::check_older(agent.since)?;
             once::mean(agent.key.0);
@@ -220,7 +222,7 @@ pub async fn revoke_host(
             return Ok(pending());
         }
         if known.pending.is_some() && !(repeat && latest.is_some()) {
-            return Err(still_enrolling(&host));
+            return Err(still_enrolling(&host).into());
         }
         let barred = key.filter(|_| named.is_none()).map_or(Barred::Host(&host), Barred::Key);
         let Some((id, agent)) = latest else {
@@ -282,11 +284,11 @@ pub async fn expire_hosts(
     State(presence): State<Arc<Presence>>,
     Admin(admin): Admin,
     Body(expiry): Body<Expiry>,
-) -> Result<Json<Expired>, Refusal> {
+) -> Result<Json<Expired>, Refused> {
     let least_s = 3 * presence.period().0;
     if expiry.unseen_for_s < least_s {
         let reason = format!("healthy hosts would expire too: allow at least {least_s} seconds");
-        return Err(Refusal::bad_request(reason));
+        return Err(Refusal::bad_request(reason).into());
     }
     ledger.sync(ledger_deadline()).await?;
     leases.refresh().await?;
@@ -306,7 +308,7 @@ pub async fn expire_hosts(
     }
     let expired = Expired { hosts, more: members.count() };
     if !expiry.dry_run && !expired.hosts.is_empty() {
-        once::will_reply(StatusCode::OK, &expired);
+        once::will_reply(once::Success::Done, &expired);
         tables::commit(&ledger, change, "try again").await?;
         presence.refresh().await?;
     }
@@ -324,9 +326,9 @@ pub async fn readmit_hosts(
     State(outsiders): State<Arc<Outsiders>>,
     Admin(admin): Admin,
     Body(Readmissions { hosts, all_expired }): Body<Readmissions>,
-) -> Result<Json<Readmitted>, Refusal> {
+) -> Result<Json<Readmitted>, Refused> {
     if hosts.is_empty() != all_expired {
-        return Err(Refusal::bad_request("give either `hosts` or `all_expired`"));
+        return Err(Refusal::bad_request("give either `hosts` or `all_expired`").into());
     }
     once::add_subjects("readmissions", &hosts).await?;
     let hosts = outsiders.readmit(&admin.name, (!all_expired).then_some(&hosts)).await?;
@@ -346,7 +348,7 @@ pub async fn remove_relay(
     State(sweeper): State<Arc<Sweeper>>,
     Admin(admin): Admin,
     Path(name): Path,
-) -> Result<Response, Refusal> {
+) -> Result<Response, Refused> {
     let known = edits.look_up(RELAY_REMOVAL, &name).await?;
     let Some(id) = known.registry.relay_named(&name) else {
         let is_removed = |it: &Registry| it.relays.iter().any(|it| it.name == name && it.removed);
@@ -355,7 +357,7 @@ pub async fn remove_relay(
         }
         let joining = edits.look_up("relay", &name).await?;
         if joining.pending.is_some() || joining.registry.relay_named(&name).is_some() {
-            return Err(still_enrolling(&name));
+            return Err(still_enrolling(&name).into());
         }
         let barred = bar(&ledger, &edits, Barred::Relay(&name), &admin.name, ("relay", &name));
         return Ok(barred.await?.unwrap_or_else(pending));
@@ -378,7 +380,7 @@ pub async fn move_querier(
     Admin(admin): Admin,
     Path(name): Path,
     Body(Move { address }): Body<Move>,
-) -> Result<Response, Refusal> {
+) -> Result<Response, Refused> {
     let known = edits.look_up("querier", &name).await?;
     let mut queriers = (0..).map(QuerierId).zip(&known.registry.queriers);
     let (id, entry) =
@@ -388,7 +390,7 @@ pub async fn move_querier(
     }
     let (edit, subject) = (Edit::MoveQuerier(id, address), format!("{name} to {address}"));
     let action = "querier.move".into();
-    submit(&edits, &known, Pending { edit, by: admin.name, action, subject }).await
+    Ok(submit(&edits, &known, Pending { edit, by: admin.name, action, subject }).await?)
 }
 
 fn still_enrolling(name: &str) -> Refusal {

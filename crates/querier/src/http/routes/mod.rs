@@ -56,7 +56,7 @@ use std::time::Instant;
 
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, MatchedPath, Request, State};
-use axum::http::{HeaderValue, StatusCode, header};
+use axum::http::{HeaderValue, header};
 use axum::middleware::{Next, from_fn, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
@@ -64,6 +64,9 @@ use bytes::Bytes;
 use tallyproof_api::findings::MAX_REPORT_BYTES;
 use tallyproof_api::lists::upload_time;
 use tallyproof_ledger::with_conditions;
+use tallyproof_serving::deadlines::LAST_RESORT;
+use tallyproof_serving::metrics::Metrics;
+use tallyproof_serving::refusal::{Ground, Refusal};
 use utoipa::openapi::OpenApi;
 use utoipa_axum::router::{OpenApiRouter, UtoipaMethodRouterExt};
 use utoipa_axum::routes;
@@ -72,9 +75,7 @@ use self::extract::Received;
 use self::replies::json_bytes;
 use super::state::AppState;
 use super::{console, shares};
-use crate::deadlines::LAST_RESORT;
-use crate::metrics::Metrics;
-use crate::refusal::Refusal;
+use crate::http::refused::Refused;
 
 const MAX_BODY_BYTES: usize = 16 << 10;
 
@@ -94,10 +95,10 @@ pub fn router(state: AppState) -> Router {
         .layer(from_fn_with_state(state.keepsakes.clone(), passing_on::await_keepers))
         .route("/openapi.json", get(async || json_bytes(document)))
         .merge(console::routes(&state.config.peers))
-        .fallback(async || Refusal::not_found("there is no such route: see /openapi.json"))
+        .fallback(async || Refused(Refusal::not_found("there is no such route: see /openapi.json")))
         .method_not_allowed_fallback(async || {
             let reason = "this route does not take that method: see /openapi.json";
-            Refusal::new(StatusCode::METHOD_NOT_ALLOWED, reason)
+            Refused(Refusal::new(Ground::WrongMethod, reason))
         })
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .layer(from_fn(replies::mark_if_out_of_date))
@@ -235,10 +236,12 @@ async fn around_every_request(
     request.extensions_mut().insert(Received(Instant::now()));
     let route = request.extensions().get::<MatchedPath>().cloned();
     let allowed = LAST_RESORT + upload_time(request.method().as_str(), request.uri().path());
-    let mut response = tokio::time::timeout(allowed, next.run(request))
-        .await
-        .unwrap_or_else(|_| Refusal::unavailable("this took too long: try again").into_response());
-    metrics.responded(route.as_ref().map_or("other", MatchedPath::as_str), response.status());
+    let mut response =
+        tokio::time::timeout(allowed, next.run(request)).await.unwrap_or_else(|_| {
+            Refused(Refusal::unavailable("this took too long: try again")).into_response()
+        });
+    metrics
+        .responded(route.as_ref().map_or("other", MatchedPath::as_str), response.status().as_str());
     let headers = response.headers_mut();
     headers.insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
     headers.entry(header::CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));

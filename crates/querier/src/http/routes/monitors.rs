@@ -7,19 +7,19 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use serde::Deserialize;
+use tallyproof_access::tokens::TokenStore;
 use tallyproof_api::monitor::{Excuse, Monitor, MonitorHistory, Monitors, NewMonitor};
+use tallyproof_asking::fact_names::FactNames;
 use tallyproof_ledger::Ledger;
+use tallyproof_membership::registry::Fleet;
+use tallyproof_monitors as monitors;
+use tallyproof_monitors::stored::KEPT_CHECKS;
+use tallyproof_monitors::webhook::Webhooks;
 use tallyproof_sketch::Status;
 use utoipa::IntoParams;
 
 use super::extract::{Admin, Analyst, Body, Path, Query, Reader, bearer, check_name};
-use crate::access::tokens::TokenStore;
-use crate::asking::fact_names::FactNames;
-use crate::fleet::registry::Fleet;
-use crate::monitors;
-use crate::monitors::stored::KEPT_CHECKS;
-use crate::monitors::webhook::Webhooks;
-use crate::refusal::Refusal;
+use crate::http::refused::Refused;
 
 pub(super) const NAME: &str = "a monitor's name";
 
@@ -36,7 +36,7 @@ pub struct Latest {
 pub async fn list(
     State(ledger): State<Ledger>,
     Reader(token): Reader,
-) -> Result<Json<Monitors>, Refusal> {
+) -> Result<Json<Monitors>, Refused> {
     Ok(Json(Monitors { monitors: monitors::list(&ledger, token.role)? }))
 }
 
@@ -49,7 +49,7 @@ pub async fn show(
     State(names): State<FactNames>,
     Reader(token): Reader,
     Path(name): Path,
-) -> Result<Json<Monitor>, Refusal> {
+) -> Result<Json<Monitor>, Refused> {
     check_name(NAME, &name)?;
     let monitor = monitors::show(&ledger, token.role, &name).await?;
     Ok(Json(with_doubts(monitor, &names).await))
@@ -71,7 +71,7 @@ pub async fn set(
     Analyst(token): Analyst,
     Path(name): Path,
     Body(new): Body<NewMonitor>,
-) -> Result<Json<Monitor>, Refusal> {
+) -> Result<Json<Monitor>, Refused> {
     check_name(NAME, &name)?;
     let monitor = monitors::set(&ledger, &tokens, &token, &name, new).await?;
     Ok(Json(with_doubts(monitor, &names).await))
@@ -97,7 +97,7 @@ pub async fn delete(
     State(ledger): State<Ledger>,
     Analyst(token): Analyst,
     Path(name): Path,
-) -> Result<StatusCode, Refusal> {
+) -> Result<StatusCode, Refused> {
     check_name(NAME, &name)?;
     monitors::delete(&ledger, &token, &name).await?;
     Ok(StatusCode::NO_CONTENT)
@@ -116,10 +116,10 @@ pub async fn excuse(
     Analyst(token): Analyst,
     Path(name): Path,
     Body(excuse): Body<Excuse>,
-) -> Result<Json<Monitor>, Refusal> {
+) -> Result<Json<Monitor>, Refused> {
     check_name(NAME, &name)?;
     monitors::excuse(&ledger, fleet, &token, &name, excuse).await?;
-    monitors::show(&ledger, token.role, &name).await.map(Json)
+    Ok(monitors::show(&ledger, token.role, &name).await.map(Json)?)
 }
 
 /// Read a monitor's history
@@ -133,10 +133,10 @@ pub async fn history(
     _: Reader,
     Path(name): Path,
     Query(Latest { limit }): Query<Latest>,
-) -> Result<Json<MonitorHistory>, Refusal> {
+) -> Result<Json<MonitorHistory>, Refused> {
     check_name(NAME, &name)?;
     let limit = limit.unwrap_or(100).clamp(1, KEPT_CHECKS as usize);
-    monitors::history(&ledger, &name, limit).await.map(Json)
+    Ok(monitors::history(&ledger, &name, limit).await.map(Json)?)
 }
 
 /// Test a monitor's webhook
@@ -152,7 +152,7 @@ pub async fn test(
     Admin(admin): Admin,
     headers: HeaderMap,
     Path(name): Path,
-) -> Result<StatusCode, Refusal> {
+) -> Result<StatusCode, Refused> {
     check_name(NAME, &name)?;
     // An old copy could name an earlier webhook. The call needs the rest of the time.
     ledger.sync(Instant::now() + Duration::from_millis(600)).await?;

@@ -3,26 +3,27 @@
 use std::sync::Arc;
 
 use axum::extract::State;
-use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use serde::Serialize;
 use tallyproof_api::clones::Sign;
 use tallyproof_api::enrolment::Member;
 use tallyproof_api::notice::{Claim, NextSerial, Notice, Power};
+use tallyproof_asking::sweeper::{Running, Sweeper};
+use tallyproof_membership::clones::open_runs::Judged;
+use tallyproof_membership::clones::{Clones, Finding, Listened, Newcomer};
+use tallyproof_membership::leases::{Handover, Leases, Outcome};
+use tallyproof_membership::presence::Presence;
+use tallyproof_membership::registry::Fleet;
+use tallyproof_serving::refusal::{Ground, Refusal};
 use utoipa::ToSchema;
 
 use super::extract::{Body, Query, check_name};
 use super::replies::pending;
 use super::signed::Enrolled;
-use crate::asking::sweeper::{Running, Sweeper};
-use crate::fleet::clones::open_runs::Judged;
-use crate::fleet::clones::{Clones, Finding, Listened, Newcomer};
-use crate::fleet::leases::{Handover, Leases, Outcome};
-use crate::fleet::presence::Presence;
-use crate::fleet::registry::Fleet;
 use crate::http::connections::Connection;
-use crate::refusal::Refusal;
+use crate::http::refused::Refused;
+use crate::http::refused::status_of;
 
 #[derive(Serialize, ToSchema)]
 pub struct WrongSerial {
@@ -50,9 +51,9 @@ pub async fn notice(
     Enrolled(member, _): Enrolled,
     Query(claim): Query<Claim>,
     Body(notice): Body<Notice>,
-) -> Result<Response, Refusal> {
+) -> Result<Response, Refused> {
     let Member::Agent(agent) = member else {
-        return Err(Refusal::new(StatusCode::FORBIDDEN, "only agents give notice"));
+        return Err(Refusal::forbidden("only agents give notice").into());
     };
     let mut fingerprints = claim.hardware.iter().chain(&claim.hardware_before);
     fingerprints.try_for_each(|it| check_name("a fingerprint", it))?;
@@ -90,7 +91,7 @@ pub async fn notice(
                 Finding::Alone => {}
                 Finding::NotYetKnown => return Ok(pending()),
                 Finding::HeardElsewhere => {
-                    return Err(Refusal::new(StatusCode::LOCKED, Sign::HeardElsewhere.reason()));
+                    return Err(Refusal::new(Ground::Locked, Sign::HeardElsewhere.reason()).into());
                 }
             }
         }
@@ -117,5 +118,5 @@ pub async fn notice(
 
 fn wrong_serial(next_serial: u32) -> Response {
     let refusal = Refusal::conflict("a notice is used only once: send one with `next_serial`");
-    (refusal.http, Json(WrongSerial { refusal, next_serial })).into_response()
+    (status_of(&refusal), Json(WrongSerial { refusal, next_serial })).into_response()
 }

@@ -7,25 +7,26 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::{Extension, Json};
 use serde::Deserialize;
+use tallyproof_access::sensitive::Hidden;
 use tallyproof_api::enrolment::Member;
 use tallyproof_api::findings::{Findings, FindingsReport, FindingsRequest};
 use tallyproof_api::host_matches::HostMatches;
+use tallyproof_asking::pipeline::{Pipeline, Request};
 use tallyproof_ledger::Ledger;
+use tallyproof_membership::edits::Edits;
+use tallyproof_membership::registry::Fleet;
 use tallyproof_protocol::{Errand, Prompt};
 use tallyproof_registry::AgentEntry;
+use tallyproof_serving::deadlines::{REPLY_WITHIN, ledger_deadline};
+use tallyproof_serving::refusal::Refusal;
 use utoipa::IntoParams;
 
 use super::extract::{Analyst, Body, Path, Query, Reader, Received};
 use super::members::unknown;
 use super::signed::Enrolled;
-use crate::access::sensitive::Hidden;
-use crate::asking::pipeline::{Pipeline, Request};
-use crate::deadlines::{REPLY_WITHIN, ledger_deadline};
-use crate::fleet::edits::Edits;
-use crate::fleet::registry::Fleet;
+use crate::http::refused::Refused;
 use crate::one_host::findings::{FACTS, Rows};
 use crate::one_host::matches::Named;
-use crate::refusal::Refusal;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -46,11 +47,11 @@ pub async fn matches(
     _: Reader,
     Path(host): Path,
     Query(Older { before }): Query<Older>,
-) -> Result<Json<HostMatches>, Refusal> {
+) -> Result<Json<HostMatches>, Refused> {
     let known = edits.look_up("host", &host).await?;
     known.agents.last().ok_or_else(|| unknown("host", &host))?;
     let named = Named { host, agents: known.agents, registry: known.registry, fleet };
-    named.matches(&ledger, before).await.map(Json)
+    Ok(named.matches(&ledger, before).await.map(Json)?)
 }
 
 /// Read which rule matched which file on a host
@@ -64,13 +65,13 @@ pub async fn findings(
     State(edits): State<Arc<Edits>>,
     Reader(token): Reader,
     Path(host): Path,
-) -> Result<Json<Findings>, Refusal> {
+) -> Result<Json<Findings>, Refused> {
     let (agent, hidden) = (latest(&edits, &host).await?, Hidden::from(&ledger, &token)?);
     if FACTS.iter().any(|fact| hidden.check(fact).is_err()) {
         let reason = "a host's files need the right to see sensitive facts: ask an admin";
-        return Err(Refusal::forbidden(reason));
+        return Err(Refusal::forbidden(reason).into());
     }
-    Rows::read(&ledger, &agent)?.findings(&ledger).map(Json)
+    Ok(Rows::read(&ledger, &agent)?.findings(&ledger).map(Json)?)
 }
 
 /// Ask a host which rule matched which file
@@ -86,8 +87,8 @@ pub async fn ask_for_findings(
     Extension(Received(received)): Extension<Received>,
     Analyst(token): Analyst,
     Path(host): Path,
-) -> Result<StatusCode, Refusal> {
-    ask(&ledger, &pipeline, present(&edits, &host).await?, token.name, false, received).await
+) -> Result<StatusCode, Refused> {
+    Ok(ask(&ledger, &pipeline, present(&edits, &host).await?, token.name, false, received).await?)
 }
 
 /// Have a host scan again, and list the files that match
@@ -103,8 +104,8 @@ pub async fn scan_again(
     Extension(Received(received)): Extension<Received>,
     Analyst(token): Analyst,
     Path(host): Path,
-) -> Result<StatusCode, Refusal> {
-    ask(&ledger, &pipeline, present(&edits, &host).await?, token.name, true, received).await
+) -> Result<StatusCode, Refused> {
+    Ok(ask(&ledger, &pipeline, present(&edits, &host).await?, token.name, true, received).await?)
 }
 
 /// Report the caller's findings
@@ -117,13 +118,13 @@ pub async fn report(
     State(fleet): State<Arc<Fleet>>,
     Enrolled(member, _): Enrolled,
     Body(report): Body<FindingsReport>,
-) -> Result<StatusCode, Refusal> {
+) -> Result<StatusCode, Refused> {
     let Member::Agent(agent) = member else {
-        return Err(Refusal::forbidden("only agents have findings"));
+        return Err(Refusal::forbidden("only agents have findings").into());
     };
     ledger.sync(ledger_deadline()).await?;
     let rows = Rows::read(&ledger, &fleet.registry().agents[agent.index()])?;
-    rows.take(&ledger, report).await.map(|()| StatusCode::NO_CONTENT)
+    Ok(rows.take(&ledger, report).await.map(|()| StatusCode::NO_CONTENT)?)
 }
 
 async fn latest(edits: &Edits, host: &str) -> Result<AgentEntry, Refusal> {

@@ -4,21 +4,21 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
-use axum::http::StatusCode;
 use serde::Deserialize;
 use tallyproof_api::outages::{Confirmed, Outages};
+use tallyproof_asking::sweeper::Sweeper;
+use tallyproof_membership::leases::Leases;
+use tallyproof_membership::presence::Presence;
+use tallyproof_membership::registry::Fleet;
 use tallyproof_presence::State as Silent;
+use tallyproof_serving::refusal::Refusal;
+use tallyproof_tables as tables;
+use tallyproof_tables::once;
 use utoipa::ToSchema;
 
 use super::extract::{Admin, Body, Reader};
 use super::stores;
-use crate::asking::sweeper::Sweeper;
-use crate::fleet::leases::Leases;
-use crate::fleet::presence::Presence;
-use crate::fleet::registry::Fleet;
-use crate::refusal::Refusal;
-use crate::tables;
-use crate::tables::once;
+use crate::http::refused::Refused;
 
 #[derive(Deserialize, ToSchema)]
 pub struct Confirmation {
@@ -37,7 +37,7 @@ pub async fn list(
     State(presence): State<Arc<Presence>>,
     State(sweeper): State<Arc<Sweeper>>,
     _: Reader,
-) -> Result<Json<Outages>, Refusal> {
+) -> Result<Json<Outages>, Refused> {
     presence.refresh().await?;
     let health = presence.fill_in(sweeper.health().await?);
     let silences = presence.silences();
@@ -67,20 +67,21 @@ pub async fn confirm(
     State(sweeper): State<Arc<Sweeper>>,
     Admin(admin): Admin,
     Body(Confirmation { stores: names }): Body<Confirmation>,
-) -> Result<Json<Confirmed>, Refusal> {
+) -> Result<Json<Confirmed>, Refused> {
     let registry = fleet.registry();
     let stores = names.iter().map(|name| stores::find(&registry, name));
     let stores = stores.collect::<Result<Vec<_>, _>>()?;
     once::add_subjects("outages", &names).await?;
     let audit = |hosts| {
-        once::will_reply(StatusCode::OK, &Confirmed { hosts });
+        once::will_reply(once::Success::Done, &Confirmed { hosts });
         let subject = format!("{} with {hosts} unheard", names.join(" "));
         tables::audited(&admin.name, "store.outage", &subject)
     };
     match presence.confirm_outage(&stores, || sweeper.last_heard(), audit).await? {
         0 => Err(Refusal::conflict(
             "no host there is unheard: each is heard, away or switched off, or still checks in",
-        )),
+        )
+        .into()),
         hosts => Ok(Json(Confirmed { hosts })),
     }
 }

@@ -11,10 +11,9 @@ use axum::response::Response;
 use tallyproof_api::changes::changing;
 use tallyproof_api::restore::NOT_KEPT_HEADER;
 use tallyproof_api::signed_request::SIGNATURE_HEADER;
+use tallyproof_membership::restore::handing_out::Keepsakes;
+use tallyproof_serving::deadlines::REPLY_WITHIN;
 use tokio::time::{Instant, timeout_at};
-
-use crate::deadlines::REPLY_WITHIN;
-use crate::fleet::restore::handing_out::Keepsakes;
 
 /// Relays are not trusted, and must not be able to hold up a revocation.
 const WAIT_AT_MOST: Duration = Duration::from_secs(2);

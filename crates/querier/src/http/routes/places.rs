@@ -6,11 +6,11 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
+use tallyproof_membership::registry::Fleet;
+use tallyproof_serving::blocking::run_blocking;
 use utoipa::ToSchema;
 
 use super::extract::{Body, Reader};
-use crate::blocking::run_blocking;
-use crate::fleet::registry::Fleet;
 
 /// Enough for the longest names in the fullest answer.
 pub const MAX_BODY_BYTES: usize = 256 << 10;

@@ -9,14 +9,15 @@ use axum::response::sse::{Event, Sse};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures_util::stream;
+use tallyproof_asking::sweeper::Sweeper;
+use tallyproof_overlay::WatchId;
 use tallyproof_protocol::Progress;
+use tallyproof_serving::refusal::Refusal;
+use tallyproof_tables::encode;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 
-use crate::asking::sweeper::Sweeper;
-use crate::overlay::WatchId;
-use crate::refusal::Refusal;
-use crate::tables::encode;
+use crate::http::refused::status_of;
 
 const LOOK_EVERY: Duration = Duration::from_millis(80);
 /// The last figures are repeated if no newer ones come, as when the sweeper is far or lost.
@@ -60,7 +61,7 @@ pub fn events(
             biased;
             reply = reply => match reply {
                 Ok(answer) => (StatusCode::OK, answer),
-                Err(refusal) => (refusal.http, encode(&refusal).into()),
+                Err(refusal) => (status_of(&refusal), encode(&refusal).into()),
             },
             () = send => return,
             never = look => never,

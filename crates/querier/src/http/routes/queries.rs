@@ -13,11 +13,22 @@ use bytes::Bytes;
 use jiff::{civil::Date, tz::Offset};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
+use tallyproof_access::sensitive::{self, Hidden};
+use tallyproof_access::tokens::TokenStore;
+use tallyproof_access::trust::Trust;
 use tallyproof_api::explain::{self, Explanation};
 use tallyproof_api::token::Token;
+use tallyproof_asking::pipeline::{self, Pipeline};
+use tallyproof_asking::sweeper::Sweeper;
 use tallyproof_ledger::{HistoryFilter, Keyed, Ledger};
+use tallyproof_membership::registry::Fleet;
+use tallyproof_overlay::WatchId;
 use tallyproof_protocol::Prompt;
 use tallyproof_question::Question;
+use tallyproof_serving::blocking::run_blocking;
+use tallyproof_serving::callers;
+use tallyproof_serving::deadlines::{REPLY_WITHIN, ledger_deadline};
+use tallyproof_serving::refusal::Refusal;
 use tallyproof_sketch::{Answer, AskOptions};
 use tokio::task::JoinHandle;
 use utoipa::{IntoParams, ToSchema};
@@ -25,17 +36,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::extract::{Analyst, Body, Path, Query, Reader, Received, bearer};
 use super::progress;
 use super::replies::{catch_up, json_bytes};
-use crate::access::sensitive::{self, Hidden};
-use crate::access::tokens::TokenStore;
-use crate::access::trust::Trust;
-use crate::asking::pipeline::{self, Pipeline};
-use crate::asking::sweeper::Sweeper;
-use crate::blocking::run_blocking;
-use crate::callers;
-use crate::deadlines::{REPLY_WITHIN, ledger_deadline};
-use crate::fleet::registry::Fleet;
-use crate::overlay::WatchId;
-use crate::refusal::Refusal;
+use crate::http::refused::Refused;
 
 const MAX_KEY_BYTES: usize = 255;
 const MAX_PATIENCE_MS: u64 = 5000;
@@ -151,7 +152,7 @@ pub async fn ask(
     headers: HeaderMap,
     Query(explain): Query<Explain>,
     Body(ask): Body<Ask>,
-) -> Result<Response, Refusal> {
+) -> Result<Response, Refused> {
     let (watched, secret) = (progress::watch_id(&headers), bearer(&headers)?.to_owned());
     // With no majority by then, there would be no time to ask another querier, or to save.
     let confirming =
@@ -165,7 +166,7 @@ pub async fn ask(
         let answered = begun?.await.map_err(|_| Refusal::unavailable("this querier is stopping"));
         explain.add_to(answered??)
     };
-    let Some(id) = watched else { return reply.await.map(json_bytes) };
+    let Some(id) = watched else { return Ok(reply.await.map(json_bytes)?) };
     // Any other reply is confirmed as it leaves its handler, which a stream does too soon.
     let confirmed = async move {
         let reply = reply.await;
@@ -249,9 +250,9 @@ pub async fn answer(
     Reader(token): Reader,
     Path(id): Path,
     Query(explain): Query<Explain>,
-) -> Result<Response, Refusal> {
+) -> Result<Response, Refused> {
     let saved = ledger.answer_to_show(&id, ledger_deadline()).await?;
-    explain.add_to(if_allowed(&ledger, &token, saved).await?).map(json_bytes)
+    Ok(explain.add_to(if_allowed(&ledger, &token, saved).await?).map(json_bytes)?)
 }
 
 /// Read a saved answer's evidence
@@ -263,9 +264,9 @@ pub async fn evidence(
     State(ledger): State<Ledger>,
     Reader(token): Reader,
     Path(id): Path,
-) -> Result<Response, Refusal> {
+) -> Result<Response, Refused> {
     let saved = ledger.evidence_to_show(&id, ledger_deadline()).await?;
-    if_allowed(&ledger, &token, saved).await.map(json_bytes)
+    Ok(if_allowed(&ledger, &token, saved).await.map(json_bytes)?)
 }
 
 /// Search saved answers
@@ -276,7 +277,7 @@ pub async fn history(
     Reader(token): Reader,
     Query(search): Query<Search>,
     Query(explain): Query<Explain>,
-) -> Result<Json<History>, Refusal> {
+) -> Result<Json<History>, Refused> {
     let given = |text: Option<String>| text.filter(|text| !text.is_empty());
     let text = distinct_words(&search.text.unwrap_or_default())?;
     let filter = HistoryFilter {

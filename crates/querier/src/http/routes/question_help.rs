@@ -4,15 +4,16 @@ use axum::Json;
 use axum::extract::{FromRef, State};
 use serde::{Deserialize, Serialize};
 use tallyproof_api::period;
+use tallyproof_asking::fact_names::{FactNames, Unknown};
+use tallyproof_published::indicators;
+use tallyproof_published::lists;
 use tallyproof_question::{Lint, Question, lint};
+use tallyproof_serving::refusal::Refusal;
 use utoipa::ToSchema;
 
 use super::extract::{Body, Reader};
-use crate::asking::fact_names::{FactNames, Unknown};
+use crate::http::refused::Refused;
 use crate::http::state::AppState;
-use crate::indicators;
-use crate::lists;
-use crate::refusal::Refusal;
 
 #[derive(Serialize, ToSchema)]
 pub struct Facts {
@@ -71,7 +72,7 @@ pub async fn check(
     State(names): State<FactNames>,
     _: Reader,
     Body(draft): Body<Draft>,
-) -> Result<Json<Checked>, Refusal> {
+) -> Result<Json<Checked>, Refused> {
     let question = Question::compile(&draft.expression)?;
     super::slips::refuse(&draft.expression, None)?;
     period::check(draft.since_s, std::slice::from_ref(&question)).map_err(Refusal::bad_request)?;

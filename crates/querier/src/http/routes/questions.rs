@@ -5,18 +5,19 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
+use tallyproof_access::sensitive;
 use tallyproof_api::token::Token;
 use tallyproof_ledger::{Change, Ledger};
+use tallyproof_published::indicators;
+use tallyproof_published::lists;
 use tallyproof_question::Question;
+use tallyproof_serving::deadlines::ledger_deadline;
+use tallyproof_serving::refusal::Refusal;
+use tallyproof_tables::{self as tables, QUESTIONS, once};
 use utoipa::ToSchema;
 
 use super::extract::{Analyst, Body, Path, Reader, check_name};
-use crate::access::sensitive;
-use crate::deadlines::ledger_deadline;
-use crate::indicators;
-use crate::lists;
-use crate::refusal::Refusal;
-use crate::tables::{self, QUESTIONS, once};
+use crate::http::refused::Refused;
 
 const MAX_QUESTIONS: usize = 1000;
 
@@ -48,7 +49,7 @@ pub struct Questions {
 /// List named questions
 #[utoipa::path(get, path = "/v1/questions", tag = "questions", operation_id = "list_questions",
     responses((status = 200, description = "The questions, by name.", body = Questions)))]
-pub async fn list(State(ledger): State<Ledger>, _: Reader) -> Result<Json<Questions>, Refusal> {
+pub async fn list(State(ledger): State<Ledger>, _: Reader) -> Result<Json<Questions>, Refused> {
     Ok(Json(Questions { questions: tables::all(&ledger, QUESTIONS)? }))
 }
 
@@ -64,7 +65,7 @@ pub async fn name(
     Analyst(token): Analyst,
     Path(name): Path,
     Body(Wording { expression, description }): Body<Wording>,
-) -> Result<Json<NamedQuestion>, Refusal> {
+) -> Result<Json<NamedQuestion>, Refused> {
     check_name("a question's name", &name)?;
     let question = Question::compile(&expression)?;
     super::slips::refuse(&expression, None)?;
@@ -76,7 +77,8 @@ pub async fn name(
     if others.iter().filter(|row| row.key != name).count() >= MAX_QUESTIONS {
         return Err(Refusal::conflict(format!(
             "{MAX_QUESTIONS} questions have names: delete some"
-        )));
+        ))
+        .into());
     }
     let question = NamedQuestion {
         name,
@@ -86,7 +88,7 @@ pub async fn name(
         named_at: tables::now(),
     };
     let change = change.put(QUESTIONS, &question.name, tables::encode(&question));
-    once::will_reply(StatusCode::OK, &question);
+    once::will_reply(once::Success::Done, &question);
     tables::commit(&ledger, change, "try again").await?;
     Ok(Json(question))
 }
@@ -100,11 +102,11 @@ pub async fn forget(
     State(ledger): State<Ledger>,
     Analyst(token): Analyst,
     Path(name): Path,
-) -> Result<StatusCode, Refusal> {
+) -> Result<StatusCode, Refused> {
     check_name("a question's name", &name)?;
     let (exists, change) = change_by(&ledger, &token, "question.forget", &name).await?;
     if !exists {
-        return Err(Refusal::not_found(format!("no question is named {name}")));
+        return Err(Refusal::not_found(format!("no question is named {name}")).into());
     }
     tables::commit(&ledger, change.delete(QUESTIONS, &name), "try again").await?;
     Ok(StatusCode::NO_CONTENT)

@@ -6,17 +6,17 @@ use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
 use tallyproof_api::relay_paths::{ExtraPaths, RelayZone};
+use tallyproof_asking::sweeper::Sweeper;
 use tallyproof_ledger::Ledger;
+use tallyproof_membership::edits::{Edits, Pending};
+use tallyproof_membership::registry::Fleet;
+use tallyproof_membership::relay_paths::{ZONE_CHANGE, check_zone, describe, zone_change};
 use tallyproof_registry::Edit;
 
 use super::extract::{Admin, Body, Path, Reader};
 use super::members::unknown;
 use super::replies::{catch_up, done_once, pending};
-use crate::asking::sweeper::Sweeper;
-use crate::fleet::edits::{Edits, Pending};
-use crate::fleet::registry::Fleet;
-use crate::fleet::relay_paths::{ZONE_CHANGE, check_zone, describe, zone_change};
-use crate::refusal::Refusal;
+use crate::http::refused::Refused;
 
 /// List the extra paths round relays that are down
 ///
@@ -48,7 +48,7 @@ pub async fn set_zone(
     Admin(admin): Admin,
     Path(name): Path,
     Body(RelayZone { zone }): Body<RelayZone>,
-) -> Result<Response, Refusal> {
+) -> Result<Response, Refused> {
     let known = edits.look_up("relay", &name).await?;
     let id = known.registry.relay_named(&name).ok_or_else(|| unknown("relay", &name))?;
     if known.registry.zone_of(id) == zone.as_deref() && known.pending.is_none() {

@@ -8,16 +8,16 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use tallyproof_api::OUT_OF_DATE_HEADER;
+use tallyproof_asking::sweeper::Sweeper;
 use tallyproof_ledger::Ledger;
+use tallyproof_membership::edits::{Edits, Pending, Subject};
+use tallyproof_membership::registry::Fleet;
 use tallyproof_registry::Registry;
+use tallyproof_serving::freshness;
+use tallyproof_serving::refusal::Refusal;
+use tallyproof_tables::once;
 
-use crate::asking::sweeper::Sweeper;
-use crate::fleet::edits::{Edits, Pending, Subject};
-use crate::fleet::registry::Fleet;
-use crate::freshness;
 use crate::http::shares::is_question;
-use crate::refusal::Refusal;
-use crate::tables::once;
 
 /// How long a listing waits to hear of recent changes before it settles for this querier's copy.
 const LISTING_WAIT: Duration = Duration::from_millis(300);
@@ -92,13 +92,13 @@ pub async fn mark_if_out_of_date(request: Request, next: Next) -> Response {
 #[cfg(test)]
 mod tests {
     use tallyproof_ledger::Change;
+    use tallyproof_membership::keys::KeyFiles;
+    use tallyproof_membership::registry::LoadedRegistry;
     use tallyproof_registry::{SecretKey, Settings};
+    use tallyproof_serving::testing::lone_ledger;
+    use tallyproof_tables::AMENDMENTS;
 
     use super::*;
-    use crate::fleet::keys::KeyFiles;
-    use crate::fleet::registry::LoadedRegistry;
-    use crate::tables::AMENDMENTS;
-    use crate::tables::tests::lone_ledger;
 
     #[tokio::test(flavor = "multi_thread")]
     async fn a_read_is_current_only_once_the_registry_has_all_that_the_ledger_has() {

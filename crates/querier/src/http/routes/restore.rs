@@ -10,22 +10,23 @@ use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use tallyproof_api::enrolment::Member;
 use tallyproof_api::restore::{KeeperCall, KeeperReply, Keepsake, RestoreStatus, TurnedAway};
+use tallyproof_membership::outsiders::Outsiders;
+use tallyproof_membership::restore::gate::Gate;
+use tallyproof_membership::restore::handing_out::{Keepsakes, may_hand_out};
+use tallyproof_membership::restore::keepsake::{keepers, read_stamp};
+use tallyproof_membership::restore::mark::Mark;
+use tallyproof_membership::restore::recovery::Recovery;
+use tallyproof_membership::restore::roll_call::RollCall;
+use tallyproof_membership::turned_away::Applicant;
+use tallyproof_serving::blocking::run_queued;
+use tallyproof_serving::refusal::Refusal;
+use tallyproof_tables::RESTORE_MARK;
 use utoipa::IntoParams;
 
 use super::extract::{Admin, Body, Query, Reader, bearer};
 use super::replies::pending;
 use super::signed::Enrolled;
-use crate::blocking::run_queued;
-use crate::fleet::outsiders::Outsiders;
-use crate::fleet::restore::gate::Gate;
-use crate::fleet::restore::handing_out::{Keepsakes, may_hand_out};
-use crate::fleet::restore::keepsake::{keepers, read_stamp};
-use crate::fleet::restore::mark::Mark;
-use crate::fleet::restore::recovery::Recovery;
-use crate::fleet::restore::roll_call::RollCall;
-use crate::fleet::turned_away::Applicant;
-use crate::refusal::Refusal;
-use crate::tables::RESTORE_MARK;
+use crate::http::refused::Refused;
 
 pub const MAX_BODY_BYTES: usize = 16 << 20;
 /// A keeper's call is held open this long, so that it learns of a revocation at once. A querier that
@@ -49,11 +50,11 @@ pub async fn keepsake(
     State(keepsakes): State<Arc<Keepsakes>>,
     State(recovery): State<Arc<Recovery>>,
     State(roll_call): State<Arc<RollCall>>,
-    caller: Result<Enrolled, Refusal>,
+    caller: Result<Enrolled, Refused>,
     Query(Shown { stamp }): Query<Shown>,
     request: Request,
-) -> Result<Json<KeeperReply>, Refusal> {
-    let keeper = caller.and_then(|Enrolled(member, _)| {
+) -> Result<Json<KeeperReply>, Refused> {
+    let keeper = caller.map_err(|it| it.0).and_then(|Enrolled(member, _)| {
         let keeper = keepers(&recovery.fleet.registry()).find(|&it| member == Member::Relay(it));
         keeper.ok_or_else(|| Refusal::forbidden("this node keeps no keepsake"))
     });
@@ -66,7 +67,7 @@ pub async fn keepsake(
         Err(_) if forgotten.is_some() => None,
         // A relay that is dismissed may delete its keepsake.
         Err(_) if stamp.is_some() && Mark::read(&recovery.ledger)?.is_some() => {
-            return Err(Refusal::not_ready(Some("it is finishing a restore".into())));
+            return Err(Refusal::not_ready(Some("it is finishing a restore".into())).into());
         }
         keeper => Some(keeper?),
     };
@@ -124,7 +125,7 @@ pub async fn status(
     State(recovery): State<Arc<Recovery>>,
     _: Reader,
     headers: HeaderMap,
-) -> Result<Json<RestoreStatus>, Refusal> {
+) -> Result<Json<RestoreStatus>, Refused> {
     let gate = Gate::read(&recovery.ledger)?;
     let (awaits_a_keeper, is_locked) = (!gate.word.holds, !gate.admits(Some(bearer(&headers)?)));
     let mut unfinished = run_queued(move || recovery.status()).await?;
@@ -147,7 +148,7 @@ pub async fn confirm(
     State(recovery): State<Arc<Recovery>>,
     State(outsiders): State<Arc<Outsiders>>,
     Admin(admin): Admin,
-) -> Result<Response, Refusal> {
+) -> Result<Response, Refused> {
     if !recovery.confirm(&admin.name).await? {
         return Ok(pending());
     }

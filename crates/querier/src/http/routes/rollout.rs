@@ -9,14 +9,14 @@ use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use tallyproof_api::figures::number;
 use tallyproof_api::rollout::{Imported, Rollout, StoreImport, StoreProgress, StoreStage};
+use tallyproof_membership::builds::Builds;
+use tallyproof_membership::registry::{Fleet, LoadedRegistry};
+use tallyproof_membership::store_list::{StoreList, StoreLists};
 use tallyproof_registry::StoreId;
+use tallyproof_serving::blocking::run_queued;
 
 use super::extract::{Admin, Body, Reader};
-use crate::blocking::run_queued;
-use crate::fleet::builds::Builds;
-use crate::fleet::registry::{Fleet, LoadedRegistry};
-use crate::fleet::store_list::{StoreList, StoreLists};
-use crate::refusal::Refusal;
+use crate::http::refused::Refused;
 
 /// Room for tens of thousands of stores.
 pub const MAX_BODY_BYTES: usize = 4 << 20;
@@ -32,8 +32,8 @@ pub async fn import(
     State(store_lists): State<Arc<StoreLists>>,
     Admin(admin): Admin,
     Body(import): Body<StoreImport>,
-) -> Result<Json<Imported>, Refusal> {
-    store_lists.import(&admin.name, import).await.map(Json)
+) -> Result<Json<Imported>, Refused> {
+    Ok(store_lists.import(&admin.name, import).await.map(Json)?)
 }
 
 /// Export the list of stores and subnets
@@ -43,7 +43,7 @@ pub async fn import(
 pub async fn export(
     State(store_lists): State<Arc<StoreLists>>,
     _: Reader,
-) -> Result<Response, Refusal> {
+) -> Result<Response, Refused> {
     // No cell can hold a character that needs quoting.
     let list = store_lists.current()?;
     let has_hours = list.stores.values().any(|it| it.hours.is_some());
@@ -69,7 +69,7 @@ pub async fn show(
     State(store_lists): State<Arc<StoreLists>>,
     State(builds): State<Arc<Builds>>,
     _: Reader,
-) -> Result<Json<Rollout>, Refusal> {
+) -> Result<Json<Rollout>, Refused> {
     fleet.current().await;
     let (loaded, list) = (fleet.newest(), store_lists.current()?);
     let stores = progress(&loaded, &list);

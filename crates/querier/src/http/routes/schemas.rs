@@ -1,11 +1,10 @@
 //! The parts of the OpenAPI document that are not generated from handlers.
 
 use tallyproof_api::OUT_OF_DATE_HEADER;
+use tallyproof_serving::refusal::Refusal;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
 use utoipa::openapi::{Content, Info, OpenApi, Ref, RefOr, ResponseBuilder};
 use utoipa::{PartialSchema, ToSchema};
-
-use crate::refusal::Refusal;
 
 /// Adds the title, the bearer token, and the refusals that any route may give.
 pub fn complete(mut document: OpenApi) -> OpenApi {

@@ -6,12 +6,12 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
+use tallyproof_access::sensitive;
 use tallyproof_ledger::Ledger;
 use utoipa::{IntoParams, ToSchema};
 
 use super::extract::{Admin, Path, Query, Reader};
-use crate::access::sensitive;
-use crate::refusal::Refusal;
+use crate::http::refused::Refused;
 
 #[derive(Serialize, ToSchema)]
 pub struct SensitiveFacts {
@@ -39,7 +39,7 @@ pub struct Mark {
 pub async fn list(
     State(ledger): State<Ledger>,
     _: Reader,
-) -> Result<Json<SensitiveFacts>, Refusal> {
+) -> Result<Json<SensitiveFacts>, Refused> {
     let (facts, searchable) = (sensitive::list(&ledger)?, sensitive::searchable(&ledger)?);
     Ok(Json(SensitiveFacts { facts, searchable }))
 }
@@ -57,8 +57,10 @@ pub async fn mark(
     Admin(admin): Admin,
     Path(path): Path,
     Query(Mark { searchable }): Query<Mark>,
-) -> Result<StatusCode, Refusal> {
-    sensitive::mark(&ledger, &admin.name, &path, searchable).await.map(|()| StatusCode::NO_CONTENT)
+) -> Result<StatusCode, Refused> {
+    Ok(sensitive::mark(&ledger, &admin.name, &path, searchable)
+        .await
+        .map(|()| StatusCode::NO_CONTENT)?)
 }
 
 /// Stop treating a fact as sensitive
@@ -70,6 +72,6 @@ pub async fn unmark(
     State(ledger): State<Ledger>,
     Admin(admin): Admin,
     Path(path): Path,
-) -> Result<StatusCode, Refusal> {
-    sensitive::unmark(&ledger, &admin.name, &path).await.map(|()| StatusCode::NO_CONTENT)
+) -> Result<StatusCode, Refused> {
+    Ok(sensitive::unmark(&ledger, &admin.name, &path).await.map(|()| StatusCode::NO_CONTENT)?)
 }

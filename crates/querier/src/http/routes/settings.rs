@@ -6,15 +6,16 @@ use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
 use serde::Deserialize;
+use tallyproof_asking::sweeper::Sweeper;
+use tallyproof_membership::edits::{Edits, Pending};
+use tallyproof_membership::registry::Fleet;
 use tallyproof_registry::{Edit, Settings};
+use tallyproof_serving::refusal::Refusal;
 use utoipa::ToSchema;
 
 use super::extract::{Admin, Body, Reader};
 use super::replies::{done_once, submit};
-use crate::asking::sweeper::Sweeper;
-use crate::fleet::edits::{Edits, Pending};
-use crate::fleet::registry::Fleet;
-use crate::refusal::Refusal;
+use crate::http::refused::Refused;
 
 /// A setting that is left out stays as it is.
 #[derive(Deserialize, ToSchema)]
@@ -53,7 +54,7 @@ pub async fn change(
     State(sweeper): State<Arc<Sweeper>>,
     Admin(admin): Admin,
     Body(change): Body<SettingsChange>,
-) -> Result<Response, Refusal> {
+) -> Result<Response, Refused> {
     let known = edits.look_up("registry", "settings").await?;
     let old = known.registry.settings;
     let new = Settings {
@@ -69,7 +70,7 @@ pub async fn change(
     }
     let (edit, subject) = (Edit::Configure(new), differences(&old, &new));
     let action = "settings.change".into();
-    submit(&edits, &known, Pending { edit, by: admin.name, action, subject }).await
+    Ok(submit(&edits, &known, Pending { edit, by: admin.name, action, subject }).await?)
 }
 
 fn differences(old: &Settings, new: &Settings) -> String {

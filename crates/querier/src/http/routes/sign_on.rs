@@ -6,17 +6,18 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use serde::{Deserialize, Serialize};
+use tallyproof_access::sign_on::{SignOn, sessions};
+use tallyproof_access::tokens::{CreatedToken, TokenStore};
 use tallyproof_api::token::{PERSON, Token};
 use tallyproof_ledger::Ledger;
+use tallyproof_serving::config::QuerierConfig;
+use tallyproof_serving::refusal::{Ground, Refusal};
+use tallyproof_tables::once;
 use utoipa::ToSchema;
 
 use super::extract::{Admin, Body, Path, Query, Reader, bearer};
 use super::made::{Choice, Departure};
-use crate::access::sign_on::{SignOn, sessions};
-use crate::access::tokens::{CreatedToken, TokenStore};
-use crate::config::QuerierConfig;
-use crate::refusal::Refusal;
-use crate::tables::once;
+use crate::http::refused::Refused;
 
 #[derive(Serialize, ToSchema)]
 pub struct SignOnOffer {
@@ -68,7 +69,7 @@ pub async fn offer(State(config): State<Arc<QuerierConfig>>) -> Json<SignOnOffer
 pub async fn begin(
     State(sign_on): State<Arc<SignOn>>,
     Body(request): Body<BeginSignOn>,
-) -> Result<Json<SignOnBegun>, Refusal> {
+) -> Result<Json<SignOnBegun>, Refused> {
     let (url, secret) = sign_on.begin(&request.origin).await.inspect_err(log)?;
     Ok(Json(SignOnBegun { url: url.into(), secret }))
 }
@@ -84,7 +85,7 @@ pub async fn finish(
     State(ledger): State<Ledger>,
     State(sign_on): State<Arc<SignOn>>,
     Body(FinishSignOn { origin, secret, state, code }): Body<FinishSignOn>,
-) -> Result<(StatusCode, Json<CreatedToken>), Refusal> {
+) -> Result<(StatusCode, Json<CreatedToken>), Refused> {
     let finished = sign_on.finish(&ledger, &origin, &secret, &state, code).await;
     let (details, token) = finished.inspect_err(log)?;
     Ok((StatusCode::CREATED, Json(CreatedToken { token, details })))
@@ -97,7 +98,7 @@ pub async fn sign_out(
     State(ledger): State<Ledger>,
     Reader(session): Reader,
     headers: HeaderMap,
-) -> Result<StatusCode, Refusal> {
+) -> Result<StatusCode, Refused> {
     sessions::end(&ledger, &session.name, bearer(&headers)?).await?;
     Ok(StatusCode::NO_CONTENT)
 }
@@ -110,7 +111,7 @@ pub async fn sign_out(
 pub async fn list_sessions(
     State(ledger): State<Ledger>,
     _: Admin,
-) -> Result<Json<Sessions>, Refusal> {
+) -> Result<Json<Sessions>, Refused> {
     Ok(Json(Sessions { sessions: sessions::list(&ledger)? }))
 }
 
@@ -125,7 +126,7 @@ pub async fn end_sessions(
     Admin(admin): Admin,
     Path(name): Path,
     Query(Choice { made }): Query<Choice>,
-) -> Result<StatusCode, Refusal> {
+) -> Result<StatusCode, Refused> {
     let person = format!("{PERSON}{}", name.strip_prefix(PERSON).unwrap_or(&name));
     let departure = Departure { ledger: &ledger, tokens: &tokens, by: &admin, name: &person };
     let end_access = async {
@@ -141,7 +142,7 @@ pub async fn end_sessions(
 /// Logs a failed sign-on. It stays out of the audit log, which anonymous clients must not be able
 /// to fill.
 fn log(refusal: &Refusal) {
-    if matches!(refusal.http.as_u16(), 401 | 403 | 503) {
+    if matches!(refusal.ground, Ground::Unauthorized | Ground::Forbidden | Ground::Unavailable) {
         tracing::warn!(reason = refusal.reason, "a sign-on failed");
     }
 }

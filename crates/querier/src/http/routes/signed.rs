@@ -6,25 +6,26 @@ use std::time::{Duration, Instant};
 use axum::Json;
 use axum::extract::{FromRequestParts, State};
 use axum::http::request::Parts;
-use axum::http::{Method, StatusCode, Uri, header};
+use axum::http::{Method, Uri, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use serde::Serialize;
+use tallyproof_access::challenges::Challenges;
 use tallyproof_api::clones::Sign;
 use tallyproof_api::enrolment::Member;
 use tallyproof_api::signed_request::{
     Challenge, ENCRYPTED, RequestHead, RequestSignature, SIGNATURE_HEADER,
 };
+use tallyproof_membership::bars::Barred;
 use tallyproof_registry::{PublicKey, Registry};
+use tallyproof_serving::callers::{self, Limits};
+use tallyproof_serving::refusal::{Ground, Refusal};
 use tokio::sync::Semaphore;
 
 use super::extract::{bearer, vouch};
-use crate::access::challenges::Challenges;
-use crate::callers::{self, Limits};
-use crate::fleet::bars::Barred;
 use crate::http::connections::Owner;
+use crate::http::refused::Refused;
 use crate::http::state::AppState;
-use crate::refusal::Refusal;
 
 /// How many unknown nodes can have this querier sync with the leader at once, and for how long.
 static SECOND_LOOKS: Semaphore = Semaphore::const_new(256);
@@ -76,16 +77,16 @@ impl Signed {
         }
         if !self.challenges.redeem(self.signature.challenge, Instant::now()) {
             let reason = "this request is stale, or a replay: sign it with a new challenge";
-            return Err(Refusal::new(StatusCode::PRECONDITION_FAILED, reason));
+            return Err(Refusal::new(Ground::Outdated, reason));
         }
         Ok(())
     }
 }
 
 impl FromRequestParts<AppState> for Signed {
-    type Rejection = Refusal;
+    type Rejection = Refused;
 
-    async fn from_request_parts(parts: &mut Parts, app: &AppState) -> Result<Self, Refusal> {
+    async fn from_request_parts(parts: &mut Parts, app: &AppState) -> Result<Self, Refused> {
         let signature = parts.headers.get(SIGNATURE_HEADER);
         let signature: RequestSignature =
             signature.and_then(|it| it.to_str().ok()?.parse().ok()).ok_or_else(|| {
@@ -107,20 +108,20 @@ impl FromRequestParts<AppState> for Signed {
 }
 
 impl FromRequestParts<AppState> for Enrolled {
-    type Rejection = Refusal;
+    type Rejection = Refused;
 
-    async fn from_request_parts(parts: &mut Parts, app: &AppState) -> Result<Self, Refusal> {
+    async fn from_request_parts(parts: &mut Parts, app: &AppState) -> Result<Self, Refused> {
         match EnrolledOrReplaced::from_request_parts(parts, app).await? {
             EnrolledOrReplaced { member, key, is_replaced: false } => Ok(Self(member, key)),
-            _ => Err(Refusal::new(StatusCode::LOCKED, Sign::Replaced.reason())),
+            _ => Err(Refusal::new(Ground::Locked, Sign::Replaced.reason()).into()),
         }
     }
 }
 
 impl FromRequestParts<AppState> for EnrolledOrReplaced {
-    type Rejection = Refusal;
+    type Rejection = Refused;
 
-    async fn from_request_parts(parts: &mut Parts, app: &AppState) -> Result<Self, Refusal> {
+    async fn from_request_parts(parts: &mut Parts, app: &AppState) -> Result<Self, Refused> {
         let stranger = || Refusal::unauthorized("this route is for enrolled agents and relays");
         let signed = Signed::from_request_parts(parts, app).await?;
         let member = signed.token.parse().map_err(|()| stranger())?;
@@ -170,7 +171,9 @@ impl FromRequestParts<AppState> for EnrolledOrReplaced {
 pub fn encrypted(key: PublicKey, body: &[u8], hold: impl FnOnce(Vec<u8>) -> Bytes) -> Response {
     match key.encrypt(body) {
         Some(message) => ([(header::CONTENT_TYPE, ENCRYPTED)], hold(message)).into_response(),
-        None => Refusal::bad_request("this key is weak: enrol with a new one").into_response(),
+        None => {
+            Refused(Refusal::bad_request("this key is weak: enrol with a new one")).into_response()
+        }
     }
 }
 

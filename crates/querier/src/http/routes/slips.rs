@@ -1,8 +1,7 @@
 //! Refuses a question with a test that no host could pass, whoever has stored the same words.
 
 use tallyproof_question::{QuestionError, refuse_slips};
-
-use crate::refusal::Refusal;
+use tallyproof_serving::refusal::Refusal;
 
 pub fn refuse(expression: &str, group_by: Option<&str>) -> Result<(), Refusal> {
     let in_group_by = |it: QuestionError| Refusal::bad_request(format!("in `group_by`: {it}"));

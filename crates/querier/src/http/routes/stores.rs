@@ -8,18 +8,19 @@ use axum::extract::{Extension, State};
 use axum::response::Response;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
+use tallyproof_asking::sweeper::Sweeper;
 use tallyproof_ledger::Ledger;
+use tallyproof_membership::edits::{Edits, Pending};
+use tallyproof_membership::quarantine;
+use tallyproof_overlay::Overlay;
 use tallyproof_registry::{Edit, Registry, RelayId, StoreId};
+use tallyproof_serving::refusal::Refusal;
 use utoipa::ToSchema;
 
 use super::extract::{Admin, Body, Path, Received};
 use super::fleet::names;
 use super::replies::{done_once, submit};
-use crate::asking::sweeper::Sweeper;
-use crate::fleet::edits::{Edits, Pending};
-use crate::fleet::quarantine;
-use crate::overlay::Overlay;
-use crate::refusal::Refusal;
+use crate::http::refused::Refused;
 
 /// The best of the spare relays are pinged, up to this many.
 const RELAYS_PINGED: usize = 64;
@@ -55,7 +56,7 @@ pub async fn spare_relays(
     Extension(Received(received)): Extension<Received>,
     _: Admin,
     Path(name): Path,
-) -> Result<Json<StoreRelays>, Refusal> {
+) -> Result<Json<StoreRelays>, Refused> {
     let registry = edits.look_up("store", &name).await?.registry;
     let store = find(&registry, &name)?;
     let ids = |names: &[String]| names.iter().filter_map(|it| registry.relay_named(it)).collect();
@@ -79,7 +80,8 @@ pub async fn spare_relays(
             "the store {name} needs {needed} other relays, and {} can take it and answer pings: \
              start or enrol more, or name them",
             chosen.len()
-        )));
+        ))
+        .into());
     }
     spread(&mut chosen);
     Ok(Json(StoreRelays { relays: names(&registry, &chosen[..needed]) }))
@@ -99,13 +101,13 @@ pub async fn move_store(
     Admin(admin): Admin,
     Path(name): Path,
     Body(StoreRelays { relays: wanted }): Body<StoreRelays>,
-) -> Result<Response, Refusal> {
+) -> Result<Response, Refused> {
     let known = edits.look_up("store", &name).await?;
     let (registry, store) = (&known.registry, find(&known.registry, &name)?);
     let (present, lowest) = (&registry.stores[store.index()].relays, registry.lowest_relays());
     if wanted.len() != present.len() {
         let reason = format!("the store {name} has {} relays, so name that many", present.len());
-        return Err(Refusal::bad_request(reason));
+        return Err(Refusal::bad_request(reason).into());
     }
     let (quarantined, mut relays) = (quarantine::names(&ledger)?, Vec::new());
     for relay in &wanted {
@@ -120,7 +122,7 @@ pub async fn move_store(
                 continue;
             }
         };
-        return Err(Refusal::conflict(format!("{relay:?} {problem}: choose another")));
+        return Err(Refusal::conflict(format!("{relay:?} {problem}: choose another")).into());
     }
     if relays.iter().all(|relay| present.contains(relay)) && known.pending.is_none() {
         let has_moved = |it: &Registry| {
@@ -131,7 +133,7 @@ pub async fn move_store(
     let subject =
         format!("{name} from {} to {}", names(registry, present).join(" "), wanted.join(" "));
     let (edit, action) = (Edit::MoveStore(store, relays), "store.move".into());
-    submit(&edits, &known, Pending { edit, by: admin.name, action, subject }).await
+    Ok(submit(&edits, &known, Pending { edit, by: admin.name, action, subject }).await?)
 }
 
 /// Turn a store's LAN off or on
@@ -147,7 +149,7 @@ pub async fn use_lan(
     Admin(admin): Admin,
     Path(name): Path,
     Body(Lan { lan }): Body<Lan>,
-) -> Result<Response, Refusal> {
+) -> Result<Response, Refused> {
     let known = edits.look_up("store", &name).await?;
     let store = find(&known.registry, &name)?;
     if known.registry.without_lan.contains(&store) != lan && known.pending.is_none() {
@@ -155,7 +157,7 @@ pub async fn use_lan(
     }
     let (edit, action) = (Edit::UseLan(store, lan), "store.lan".into());
     let subject = format!("{name} {}", if lan { "on" } else { "off" });
-    submit(&edits, &known, Pending { edit, by: admin.name, action, subject }).await
+    Ok(submit(&edits, &known, Pending { edit, by: admin.name, action, subject }).await?)
 }
 
 pub fn find(registry: &Registry, name: &str) -> Result<StoreId, Refusal> {

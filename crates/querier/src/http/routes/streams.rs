@@ -7,12 +7,13 @@ use serde::Deserialize;
 use tallyproof_api::stream::Stream;
 use tallyproof_api::token::Token;
 use tallyproof_ledger::Ledger;
+use tallyproof_serving::refusal::Refusal;
+use tallyproof_tables as tables;
 use utoipa::IntoParams;
 
 use super::extract::{Admin, Query, Reader};
-use crate::refusal::Refusal;
+use crate::http::refused::Refused;
 use crate::streams::{self, Cursor, Line, Start};
-use crate::tables;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -37,8 +38,8 @@ pub async fn answers(
     State(ledger): State<Ledger>,
     Reader(token): Reader,
     Query(position): Query<Position>,
-) -> Result<Response, Refusal> {
-    position.read(&ledger, &token, Stream::Answers).await
+) -> Result<Response, Refused> {
+    Ok(position.read(&ledger, &token, Stream::Answers).await?)
 }
 
 /// Follow every monitor's events
@@ -51,8 +52,8 @@ pub async fn events(
     State(ledger): State<Ledger>,
     Reader(token): Reader,
     Query(position): Query<Position>,
-) -> Result<Response, Refusal> {
-    position.read(&ledger, &token, Stream::Events).await
+) -> Result<Response, Refused> {
+    Ok(position.read(&ledger, &token, Stream::Events).await?)
 }
 
 /// Follow every hunt's matches
@@ -65,8 +66,8 @@ pub async fn hunts(
     State(ledger): State<Ledger>,
     Reader(token): Reader,
     Query(position): Query<Position>,
-) -> Result<Response, Refusal> {
-    position.read(&ledger, &token, Stream::Hunts).await
+) -> Result<Response, Refused> {
+    Ok(position.read(&ledger, &token, Stream::Hunts).await?)
 }
 
 /// Follow the audit log
@@ -79,8 +80,8 @@ pub async fn audit(
     State(ledger): State<Ledger>,
     Admin(token): Admin,
     Query(position): Query<Position>,
-) -> Result<Response, Refusal> {
-    position.read(&ledger, &token, Stream::Audit).await
+) -> Result<Response, Refused> {
+    Ok(position.read(&ledger, &token, Stream::Audit).await?)
 }
 
 impl Position {

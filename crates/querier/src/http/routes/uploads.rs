@@ -5,9 +5,10 @@ use std::time::Duration;
 use axum::extract::FromRequestParts;
 use axum::http::header::CONTENT_LENGTH;
 use axum::http::request::Parts;
+use tallyproof_serving::refusal::Refusal;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use crate::refusal::Refusal;
+use crate::http::refused::Refused;
 
 /// One token may send eight feeds of the largest size at once.
 const ROOM_BYTES: usize = 160 << 20;
@@ -20,9 +21,9 @@ pub struct Upload<const MOST: usize> {
 }
 
 impl<S: Sync, const MOST: usize> FromRequestParts<S> for Upload<MOST> {
-    type Rejection = Refusal;
+    type Rejection = Refused;
 
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Refusal> {
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Refused> {
         static ROOM: Semaphore = Semaphore::const_new(ROOM_BYTES);
         const { assert!(MOST <= ROOM_BYTES) };
         let declared =
@@ -30,7 +31,10 @@ impl<S: Sync, const MOST: usize> FromRequestParts<S> for Upload<MOST> {
         let bytes = declared.unwrap_or(MOST).min(MOST) as u32;
         match tokio::time::timeout(LONGEST_WAIT, ROOM.acquire_many(bytes)).await {
             Ok(Ok(_room)) => Ok(Self { _room }),
-            _ => Err(Refusal::unavailable("too many feeds and lists are being read: try again")),
+            _ => {
+                Err(Refusal::unavailable("too many feeds and lists are being read: try again")
+                    .into())
+            }
         }
     }
 }
@@ -48,7 +52,7 @@ mod tests {
             Upload::<{ ROOM_BYTES / 2 }>::from_request_parts(&mut parts, &()).await
         };
         let [first, _second] = [begin().await.unwrap(), begin().await.unwrap()];
-        assert!(begin().await.is_err_and(|it| it.is_temporary()));
+        assert!(begin().await.is_err_and(|it| it.0.is_temporary()));
         drop(first);
         assert!(begin().await.is_ok());
     }

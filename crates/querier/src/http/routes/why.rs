@@ -6,22 +6,24 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::Response;
 use axum::{Extension, Json};
+use tallyproof_access::sensitive::{self, Hidden};
 use tallyproof_api::period;
 use tallyproof_api::why::{AskWhy, Why, WhyReport, WhyRequest};
+use tallyproof_asking::pipeline::Pipeline;
 use tallyproof_ledger::Ledger;
+use tallyproof_membership::edits::Edits;
 use tallyproof_protocol::Errand;
+use tallyproof_published::indicators;
+use tallyproof_published::lists;
 use tallyproof_question::Question;
+use tallyproof_serving::deadlines::{REPLY_WITHIN, ledger_deadline};
+use tallyproof_serving::refusal::Refusal;
 
 use super::extract::{Analyst, Body, Path, Received};
 use super::one_host::{present, send_errand};
 use super::signed::{Enrolled, encrypted_json};
-use crate::access::sensitive::{self, Hidden};
-use crate::asking::pipeline::Pipeline;
-use crate::deadlines::{REPLY_WITHIN, ledger_deadline};
-use crate::fleet::edits::Edits;
+use crate::http::refused::Refused;
 use crate::one_host::why;
-use crate::refusal::Refusal;
-use crate::{indicators, lists};
 
 /// Ask a host why a question fails on it
 ///
@@ -38,7 +40,7 @@ pub async fn ask_why(
     Analyst(token): Analyst,
     Path(host): Path,
     Body(AskWhy { expression, since_s }): Body<AskWhy>,
-) -> Result<Json<Why>, Refusal> {
+) -> Result<Json<Why>, Refused> {
     let question = Question::compile(&expression)?;
     super::slips::refuse(&expression, None)?;
     period::check(since_s, std::slice::from_ref(&question)).map_err(Refusal::bad_request)?;
@@ -89,7 +91,7 @@ pub async fn why_request(
     State(ledger): State<Ledger>,
     Enrolled(_, key): Enrolled,
     Path(digest): Path,
-) -> Result<Response, Refusal> {
+) -> Result<Response, Refused> {
     let (asked, _) = why::read(&ledger, &digest, key).await?;
     Ok(encrypted_json(key, &asked.request))
 }
@@ -104,6 +106,6 @@ pub async fn report_why(
     Enrolled(_, key): Enrolled,
     Path(digest): Path,
     Body(report): Body<WhyReport>,
-) -> Result<StatusCode, Refusal> {
-    why::take(&ledger, &digest, key, report).await.map(|()| StatusCode::NO_CONTENT)
+) -> Result<StatusCode, Refused> {
+    Ok(why::take(&ledger, &digest, key, report).await.map(|()| StatusCode::NO_CONTENT)?)
 }

@@ -1,0 +1,331 @@
+//! The leader's work for hunts: it says whom to ask, summons those that it cannot reach, closes the
+//! hunts that are done, and deletes those that have expired.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use rand::seq::IteratorRandom;
+use tallyproof_api::hosts::HostState;
+use tallyproof_api::hunts::{ClosedBecause, WaitFor};
+use tallyproof_asking::pipeline::{Pipeline, Request};
+use tallyproof_asking::sweeper::Sweeper;
+use tallyproof_hunts::{Debtor, Hosts, HuntId, Results, Summons};
+use tallyproof_ledger::{Change, Scan};
+use tallyproof_membership::presence::Presence;
+use tallyproof_membership::presence::hosts::Snapshot;
+use tallyproof_monitors::webhook::Webhooks;
+use tallyproof_overlay::Overlay;
+use tallyproof_protocol::{PathState, Prompt, Querier, Topology};
+use tallyproof_registry::{AgentId, QuerierId};
+use tallyproof_serving::blocking::run_blocking;
+use tallyproof_serving::deadlines::{REPLY_WITHIN, ledger_deadline};
+use tallyproof_serving::refusal::Refusal;
+use tallyproof_tables as tables;
+use tokio::sync::oneshot;
+use tokio::task::JoinHandle;
+use tokio::time::sleep;
+
+use super::asking::{Asking, Work};
+use super::shelf::{Loaded, Shelf};
+use super::stored::{self, Definition, now_s};
+use super::webhook;
+
+const REVIEW_EVERY: Duration = Duration::from_secs(1);
+const REVIEWS_APART: Duration = Duration::from_millis(50);
+/// A survey goes through all the pending hosts.
+const SURVEY_EVERY: Duration = Duration::from_secs(2);
+const EXPIRE_EVERY: Duration = Duration::from_secs(5);
+/// A summons is a sweep. It is repeated this soon if more hosts are wanted, and otherwise.
+const SUMMON_EVERY: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(10));
+/// Few enough that looking up their addresses does not hold up the protocol's thread.
+const ADDRESSES_AT_ONCE: usize = 16_384;
+/// A webhook that keeps failing is given up this long after its hunt has closed.
+const TELL_FOR_S: i64 = 86_400;
+
+const LEFT: &str = "the host expired, was revoked or was enrolled again before its last answer";
+
+pub struct Lead {
+    pub shelf: Arc<Shelf>,
+    pub overlay: Arc<Overlay>,
+    pub presence: Arc<Presence>,
+    pub sweeper: Arc<Sweeper>,
+    pub pipeline: Arc<Pipeline>,
+    pub webhooks: Arc<Webhooks>,
+    pub querier: QuerierId,
+}
+
+/// What lasts while this querier leads.
+#[derive(Default)]
+struct Reign {
+    asking: Option<Asking>,
+    /// When the last survey was, and of which hunts.
+    surveyed: Option<(Instant, Vec<HuntId>)>,
+    /// When a hunt last began, or the reign.
+    news_at: Option<Instant>,
+    /// How many running hosts had no direct path then, if that was needed.
+    pathless: Option<u32>,
+    /// When they were first all summoned since then.
+    called_all_at: Option<Instant>,
+    /// The pending hosts that the last survey found worth waiting for.
+    awaited: Option<Arc<Hosts>>,
+    summoned: Option<(Instant, Hosts)>,
+    expired_at: Option<Instant>,
+    telling: HashMap<HuntId, JoinHandle<()>>,
+}
+
+/// The pending hosts that are neither switched off nor away.
+#[derive(Default)]
+struct Running {
+    /// The latest sweep heard them, or they have started since.
+    on: Hosts,
+    unheard: Hosts,
+    all: Hosts,
+}
+
+impl Lead {
+    pub async fn run(self) {
+        let Shelf { ledger, fleet, .. } = &*self.shelf;
+        fleet.settled().await;
+        let (mut hunts, mut leaders) = (ledger.watch(tables::HUNTS), ledger.watch_leader());
+        let (mut saves, mut reign) = (self.shelf.watch_saves(), None);
+        loop {
+            reign.take_if(|_| !ledger.is_leader());
+            if ledger.is_leader()
+                && let Err(refusal) = self.review(reign.get_or_insert_default()).await
+            {
+                tracing::debug!(refusal.reason, "cannot review the hunts");
+            }
+            sleep(REVIEWS_APART).await;
+            tokio::select! {
+                _ = hunts.changed() => {}
+                _ = leaders.changed() => {}
+                _ = saves.changed() => {}
+                () = sleep(REVIEW_EVERY) => {}
+            }
+        }
+    }
+
+    async fn review(&self, reign: &mut Reign) -> Result<(), Refusal> {
+        let (ledger, open) = (&self.shelf.ledger, self.shelf.open().await?);
+        let ids = Vec::from_iter(open.iter().map(|it| it.1.id));
+        let known = reign.surveyed.as_ref().map_or(&[][..], |it| &it.1);
+        let has_news = ids.iter().any(|it| !known.contains(it));
+        if has_news {
+            reign.news_at = Some(Instant::now());
+            (reign.summoned, reign.pathless, reign.called_all_at) = Default::default();
+        }
+        let is_due = reign.surveyed.as_ref().is_none_or(|it| it.0.elapsed() >= SURVEY_EVERY);
+        if open.is_empty() {
+            (reign.asking, reign.surveyed) = (None, None);
+        } else if is_due || ids != known {
+            (reign.surveyed, reign.awaited) = (Some((Instant::now(), ids)), None);
+            let hunts = open.iter().map(|it| Arc::clone(&it.1)).collect();
+            reign.awaited = Some(Arc::new(self.survey(reign, hunts).await?));
+        }
+        let mut doubted = None;
+        for (definition, hunt) in open {
+            let (shelf, own) = (Arc::clone(&self.shelf), Arc::clone(&hunt));
+            let doubted = Arc::clone(doubted.get_or_insert_with(|| Arc::new(self.shelf.doubted())));
+            run_blocking(move || shelf.change(&own, |it| it.doubt(&doubted))).await;
+            let awaited =
+                reign.awaited.clone().filter(|_| definition.wait_for == WaitFor::RunningHosts);
+            let is_overdue = definition.is_overdue(ledger);
+            let judge = move |it: &Results| why_close(it, is_overdue, awaited.as_deref());
+            if let Some(because) = hunt.read(judge).await {
+                tracing::info!(hunt = definition.name, ?because, "closing a hunt");
+                definition.close(ledger, because, None).await?;
+            }
+        }
+        self.look_after(reign).await
+    }
+
+    /// Has the hosts asked that owe an answer and may be running. Returns those that are worth waiting for.
+    async fn survey(&self, reign: &mut Reign, hunts: Vec<Arc<Loaded>>) -> Result<Hosts, Refusal> {
+        let snapshot = Snapshot::take(self.presence.clone(), self.sweeper.last_sweep()).await?;
+        let topology = self.overlay.read(Querier::topology).await?;
+        let own = (Arc::clone(&self.shelf), hunts.clone(), Arc::clone(&topology));
+        let (running, snapshot) =
+            run_blocking(move || (running(&own.0, &own.1, &own.2, &snapshot), snapshot)).await;
+
+        let (mut debtors, mut pathless) = (Vec::new(), Hosts::new());
+        for agents in Vec::from_iter(running.all.iter().map(AgentId)).chunks(ADDRESSES_AT_ONCE) {
+            let wanted = agents.to_vec();
+            let read =
+                move |it: &Querier| Vec::from_iter(wanted.iter().map(|&id| it.direct_address(id)));
+            for (&agent, address) in agents.iter().zip(self.overlay.read(read).await?) {
+                let store = topology.registry.agents[agent.index()].store;
+                match address {
+                    Some(address) => debtors.push(Debtor { agent, store, address }),
+                    None => _ = pathless.insert(agent.0),
+                }
+            }
+        }
+        let start = || Asking::start(Arc::clone(&self.shelf), Arc::clone(&self.overlay));
+        let (asking, newest) = (reign.asking.take().map_or_else(start, Ok)?, hunts[0].id);
+        let unreached =
+            reign.asking.insert(asking).set(Work { hunts: hunts.clone(), debtors, topology }).await;
+        let age = reign.news_at.map_or(Duration::ZERO, |it| it.elapsed());
+        // A host that one sweep has missed may still hear the next summons.
+        let given_up =
+            if age < SUMMON_EVERY.1 { unreached.clone() } else { &unreached | &pathless };
+        let given_up = given_up & &running.unheard;
+        let wanted = (unreached | pathless) & (running.on | (running.unheard - &given_up));
+        if wanted.len() > Summons::MAX_NAMED as u64 && reign.pathless.is_none() {
+            reign.pathless = Some(self.count_pathless(snapshot).await);
+        }
+        for agent in self.summon(reign, wanted, newest) {
+            // It may call another querier, and have nothing new to save.
+            let host = self.shelf.standing(agent);
+            let answered = hunts.iter().map(|it| it.results());
+            answered
+                .filter(|it| !it.pending.contains(agent.0))
+                .for_each(|mut it| it.rest(agent, host));
+        }
+        Ok(running.all - given_up)
+    }
+
+    /// How many hosts would call, if all that have no direct path were summoned.
+    async fn count_pathless(&self, snapshot: Snapshot) -> u32 {
+        let (registry, mut pathless) = (self.shelf.fleet.registry(), 0);
+        let on = move || {
+            let on = registry.members().filter(|it| snapshot.state(it.0, it.1) == HostState::On);
+            Vec::from_iter(on.map(|it| it.0))
+        };
+        for agents in run_blocking(on).await.chunks(ADDRESSES_AT_ONCE) {
+            let ((reply, count), agents) = (oneshot::channel(), agents.to_vec());
+            let read = move |querier: &mut Querier, now, _: &mut _| {
+                let lacks = |it: &&AgentId| querier.direct_path(now, **it) != PathState::Open;
+                reply.send(agents.iter().filter(lacks).count() as u32).ok();
+            };
+            self.overlay.tell(read).await;
+            pathless += count.await.unwrap_or(0);
+        }
+        pathless
+    }
+
+    /// Returns the hosts that it has named.
+    fn summon(&self, reign: &mut Reign, wanted: Hosts, newest: HuntId) -> Vec<AgentId> {
+        let is_due = reign.summoned.as_ref().is_none_or(|(at, before)| {
+            at.elapsed() >= if wanted.is_subset(before) { SUMMON_EVERY.1 } else { SUMMON_EVERY.0 }
+        });
+        if wanted.is_empty() || !is_due {
+            return Vec::new();
+        }
+        let named = wanted.iter().map(AgentId).sample(&mut rand::rng(), Summons::MAX_NAMED);
+        let age = reign.called_all_at.map_or(Duration::ZERO, |it| it.elapsed());
+        let callers = (wanted.len() as u32, reign.pathless.unwrap_or(0));
+        let summons = Summons::new(self.querier, named.clone(), callers, (newest, age));
+        reign.called_all_at = reign.called_all_at.or(summons.calls_all().then(Instant::now));
+        let (pipeline, received) = (Arc::clone(&self.pipeline), Instant::now());
+        reign.summoned = Some((received, wanted));
+        let request = Request {
+            prompt: Prompt::with_errand("false", summons.errand()),
+            asker: "querier:hunts".into(),
+            idempotency_key: None,
+            only_if_saved: false,
+            watched: None,
+            received,
+            deadline: received + REPLY_WITHIN,
+        };
+        tokio::spawn(async move { pipeline.collect(&request).await.map(drop) });
+        named
+    }
+
+    /// What a hunt needs whether it is open or not.
+    async fn look_after(&self, reign: &mut Reign) -> Result<(), Refusal> {
+        let (ledger, all) = (&self.shelf.ledger, self.shelf.definitions().await?);
+        let closed_for_s =
+            |it: &Definition| Some(now_s(ledger) - it.closed.as_ref()?.at.as_second());
+        for hunt in all.iter().filter(|it| it.closed.is_some() && it.final_counts.is_none()) {
+            // Until then the last batch may be held back.
+            ledger.await_saved(hunt.revision.unwrap_or_default(), ledger_deadline()).await?;
+            let final_counts = Some(self.shelf.load(hunt).await?.read(Results::counts).await);
+            let change = Definition { final_counts, ..hunt.clone() }.write(Change::new());
+            ledger.change(change, ledger_deadline()).await?;
+        }
+        reign.telling.retain(|_, task| !task.is_finished());
+        for hunt in
+            all.iter().filter(|it| it.webhook.is_some() && closed_for_s(it) < Some(TELL_FOR_S))
+        {
+            let tell = || webhook::tell(self.shelf.clone(), self.webhooks.clone(), hunt.clone());
+            reign.telling.entry(hunt.id()).or_insert_with(|| tokio::spawn(tell()));
+        }
+        if reign.expired_at.is_some_and(|it| it.elapsed() < EXPIRE_EVERY) {
+            return Ok(());
+        }
+        reign.expired_at = Some(Instant::now());
+        let kept_s = ledger.status().retention_ms.map_or(i64::MAX, |it| (it / 1000) as i64);
+        for hunt in all.iter().filter(|it| closed_for_s(it) > Some(kept_s)) {
+            let change = Change::new().expect(tables::HUNTS, &hunt.name, hunt.revision);
+            let change = change.delete(tables::HUNTS, &hunt.name).put(
+                tables::EXPIRED_HUNTS,
+                &hunt.id().to_string(),
+                "",
+            );
+            ledger
+                .change(
+                    change.delete(tables::HUNT_HOSTS, &hunt.id().to_string()),
+                    ledger_deadline(),
+                )
+                .await?;
+        }
+        let began = Instant::now();
+        while began.elapsed() < REVIEW_EVERY / 2
+            && let Some(row) =
+                ledger.scan(tables::EXPIRED_HUNTS, Scan { limit: 1, ..Scan::default() })?.pop()
+        {
+            stored::clear_away(ledger, &row.key).await?;
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Reign {
+    fn drop(&mut self) {
+        self.telling.values().for_each(JoinHandle::abort);
+    }
+}
+
+/// `awaited` is given if the hunt waits only for the hosts that are running.
+fn why_close(
+    results: &Results,
+    is_overdue: bool,
+    awaited: Option<&Hosts>,
+) -> Option<ClosedBecause> {
+    if results.is_done() {
+        Some(ClosedBecause::AllAnswered)
+    } else if awaited.is_some_and(|it| it.is_disjoint(&results.pending)) && !results.has_unsaved() {
+        Some(ClosedBecause::RunningHostsAnswered)
+    } else {
+        is_overdue.then_some(ClosedBecause::TimeUp)
+    }
+}
+
+/// Also fails the pending hosts that have left the fleet.
+fn running(
+    shelf: &Shelf,
+    hunts: &[Arc<Loaded>],
+    topology: &Topology,
+    snapshot: &Snapshot,
+) -> Running {
+    let mut running = Running::default();
+    let now_s = now_s(&shelf.ledger);
+    for agent in hunts.iter().fold(Hosts::new(), |all, it| all | it.results().wake(now_s)) {
+        let Some(entry) = topology.registry.agents.get(agent as usize) else { continue };
+        match snapshot.state(AgentId(agent), entry) {
+            HostState::On => _ = running.on.insert(agent),
+            HostState::Unheard => _ = running.unheard.insert(agent),
+            HostState::CutOff => {}
+            HostState::SwitchedOff | HostState::Away | HostState::Dormant => continue,
+            HostState::Expired | HostState::Revoked => {
+                for hunt in hunts {
+                    shelf.change(hunt, |it| it.give_up_on(AgentId(agent), LEFT));
+                }
+                continue;
+            }
+        }
+        running.all.insert(agent);
+    }
+    running
+}

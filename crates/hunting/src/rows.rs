@@ -1,0 +1,160 @@
+//! A hunt's matches, one by one, in the order in which they were saved.
+
+use std::sync::Arc;
+
+use serde::Deserialize;
+use serde_json::Value;
+use serde_json::value::RawValue;
+use tallyproof_hunts::{Kept, Match, Proof, Results, Row, Shape};
+use tallyproof_ledger::Ledger;
+use tallyproof_question::SEEN;
+use tallyproof_registry::Registry;
+use tallyproof_serving::refusal::Refusal;
+use tallyproof_sketch::values::canonical;
+use utoipa::IntoParams;
+
+use super::shelf::Loaded;
+use super::stored::{read_batch, time};
+
+#[derive(Default, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct WhichRows {
+    /// Only the matches that have this element, given as JSON.
+    pub value: Option<String>,
+    /// Leave out this many of the first matches, also counting those that have ended.
+    pub after: Option<u64>,
+    /// Look at no more matches than this. Without it, at all.
+    pub limit: Option<u64>,
+}
+
+/// Reads from the ledger, so use it only where blocking is allowed.
+pub struct Matches {
+    ledger: Ledger,
+    hunt: Arc<Loaded>,
+    /// The numbers of the matches that are still to come.
+    wanted: std::ops::Range<u64>,
+    element: Option<u32>,
+    /// The rest of the present batch, and its time.
+    batch: (std::vec::IntoIter<Match>, i64),
+}
+
+impl Matches {
+    pub fn new(ledger: Ledger, hunt: Arc<Loaded>, which: &WhichRows) -> Result<Self, Refusal> {
+        let not_json =
+            || Refusal::bad_request("`value` must be JSON, so put text in double quotes");
+        let text =
+            which.value.as_deref().map(|it| canonical(it).ok_or_else(not_json)).transpose()?;
+        let element = text.map(|it| hunt.results().texts.number(&it));
+        let (start, all) = (which.after.unwrap_or(0), hunt.results().ever_matched.len());
+        let end = match element {
+            Some(None) => 0,
+            _ => all.min(start.saturating_add(which.limit.unwrap_or(all))),
+        };
+        Ok(Self {
+            ledger,
+            hunt,
+            wanted: start..end,
+            element: element.flatten(),
+            batch: <_>::default(),
+        })
+    }
+
+    /// The next match, and when it was saved.
+    pub fn next_match(&mut self) -> Result<Option<(Match, i64)>, Refusal> {
+        for number in self.wanted.by_ref() {
+            if self.batch.0.len() == 0 {
+                let Some((at, skipped)) = self.hunt.results().batch_with_match(number) else {
+                    break;
+                };
+                let mut batch = read_batch(&self.ledger, self.hunt.id, at)?;
+                self.batch = (batch.matches.split_off(skipped).into_iter(), batch.at_s);
+            }
+            let is_wanted = |it: &Match| {
+                self.element.is_none_or(|e| it.value.elements().contains(&e))
+                    && self.hunt.results().matched.contains(it.agent.0)
+            };
+            if let Some(found) = self.batch.0.next().filter(is_wanted) {
+                return Ok(Some((found, self.batch.1)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The next match as the API gives it, without the `hidden` paths of a host's facts.
+    pub fn next_row(
+        &mut self,
+        registry: &Registry,
+        hidden: &[String],
+    ) -> Result<Option<Row>, Refusal> {
+        Ok(self.next_match()?.map(|found| row(found, &self.hunt.results(), registry, hidden)))
+    }
+}
+
+fn row(found: (Match, i64), results: &Results, registry: &Registry, hidden: &[String]) -> Row {
+    let (Match { agent, value, signature }, at_s) = found;
+    let (entry, mut json) = (&registry.agents[agent.index()], results.texts.json(&value));
+    let partial = matches!(value, Kept::Elements(Shape::PartOfAList, _));
+    let may_hide = results.terms.selects_all_facts() && !hidden.is_empty();
+    let hidden = json.as_mut().filter(|_| may_hide).map_or_else(Vec::new, |it| hide(it, hidden));
+    let proof =
+        |signature: Box<_>| Proof { agent, signature: *signature, hunt: results.terms.clone() };
+    Row {
+        host: entry.host.clone(),
+        store: registry.stores[entry.store.index()].name.clone(),
+        region: entry.region.clone(),
+        answered_at: time(at_s).to_string(),
+        value: json.and_then(|it| RawValue::from_string(it).ok()).unwrap_or_default(),
+        partial,
+        error: if let Kept::Missing(cause) = value { Some(cause) } else { None },
+        // With the signature, a short secret could be guessed.
+        proof: signature.filter(|_| hidden.is_empty()).map(proof),
+        hidden,
+    }
+}
+
+/// Takes these paths out of the JSON of a host's facts. Returns those that it had.
+fn hide(json: &mut String, paths: &[String]) -> Vec<String> {
+    let mut facts: Value = serde_json::from_str(json).unwrap_or_default();
+    let mut had = |path: &str| remove(&mut facts, &Vec::from_iter(path.split('.')));
+    let found = paths.iter().filter(|it| had(it) | had(&format!("{SEEN}.{it}"))).cloned().collect();
+    *json = facts.to_string();
+    found
+}
+
+/// In a path, `*` is any one member, and a list's items take no step.
+fn remove(value: &mut Value, path: &[&str]) -> bool {
+    let fits = |name: &str| path[0] == "*" || path[0] == name;
+    match (value, &path[1..]) {
+        (Value::Array(items), _) => items.iter_mut().fold(false, |any, it| remove(it, path) | any),
+        (Value::Object(members), []) => {
+            let before = members.len();
+            members.retain(|name, _| !fits(name));
+            members.len() < before
+        }
+        (Value::Object(members), rest) => members
+            .iter_mut()
+            .filter(|it| fits(it.0))
+            .fold(false, |any, it| remove(it.1, rest) | any),
+        _ => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_sensitive_path_leaves_every_item_every_member_and_the_history() {
+        let processes = json!([{"name": "a", "command": "secret"}, {"command": "secret"}]);
+        let osquery =
+            json!({"one": [{"cmdline": "secret", "pid": 1}], "two": {"cmdline": "secret"}});
+        let mut json =
+            json!({"processes": processes, "seen": {"processes": processes}, "osquery": osquery})
+                .to_string();
+        let paths = ["osquery.*.cmdline", "processes.command", "till.pin"].map(String::from);
+        assert_eq!(hide(&mut json, &paths), paths[..2]);
+        assert!(!json.contains("secret") && json.contains(r#""pid":1"#), "{json}");
+    }
+}

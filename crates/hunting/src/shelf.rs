@@ -1,0 +1,353 @@
+//! The hunts whose results this querier has in memory, and the saving of their new answers.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use tallyproof_hunts::{
+    Answer, Ask, Hosts, HuntId, Limits, Outcome, Results, SIGNED_MATCHES, Spell, Standing, Taken,
+    Wait,
+};
+use tallyproof_ledger::{Change, Changed, Ledger, Revision, Scan};
+use tallyproof_membership::clones::Clones;
+use tallyproof_membership::leases::Leases;
+use tallyproof_membership::outsiders::Outsiders;
+use tallyproof_membership::registry::Fleet;
+use tallyproof_registry::AgentId;
+use tallyproof_serving::blocking::run_blocking;
+use tallyproof_serving::deadlines::ledger_deadline;
+use tallyproof_serving::freshness;
+use tallyproof_serving::refusal::Refusal;
+use tallyproof_tables as tables;
+use tokio::sync::{Notify, watch};
+use tokio::time::{sleep, timeout};
+
+use super::matched;
+use super::stored::{Definition, batch_key, now_s};
+
+/// A hunt leaves the memory once it has not been used for this long, or so many closed ones have since.
+const KEPT_FOR: Duration = Duration::from_secs(120);
+const CLOSED_KEPT: usize = 4;
+/// The open hunts take no further elements while theirs take this much memory.
+const OPEN_TEXT_BYTES: usize = 1 << 30;
+const BYTES_PER_TEXT: usize = 100;
+
+/// The pause between two changes, while a hunt that has answers is new, and later. Hosts then come a
+/// few at a time, and each batch is a row.
+const SAVE_EVERY: (Duration, Duration) = (Duration::from_millis(150), Duration::from_secs(2));
+const NEW_FOR_S: i64 = 120;
+/// A change takes no further hunt's batch once it has this much. The next then follows at once.
+const CHANGE_BYTES: usize = 256 << 10;
+const ROWS_AT_ONCE: usize = 32;
+/// A no that slips through in this time is taken back by the leader's next review.
+const DOUBTS_KEPT_FOR: Duration = Duration::from_millis(100);
+
+pub struct Shelf {
+    pub ledger: Ledger,
+    pub fleet: Arc<Fleet>,
+    pub leases: Arc<Leases>,
+    pub outsiders: Arc<Outsiders>,
+    clones: Arc<Clones>,
+    doubted: Mutex<Option<(Instant, Hosts)>>,
+    loaded: Mutex<HashMap<HuntId, Entry>>,
+    /// As of a revision of their table.
+    definitions: tokio::sync::Mutex<(Revision, Arc<[Definition]>)>,
+    unsaved: Notify,
+    saved: watch::Sender<()>,
+}
+
+struct Entry {
+    hunt: Arc<Loaded>,
+    used_at: Instant,
+    is_closed: bool,
+}
+
+pub struct Loaded {
+    pub id: HuntId,
+    name: String,
+    packed_terms: Vec<u8>,
+    results: Mutex<Results>,
+    /// The results have every batch up to this revision of their table.
+    read_to: Arc<tokio::sync::Mutex<Revision>>,
+}
+
+impl Loaded {
+    /// As it started.
+    pub fn new(definition: &Definition, hosts: Hosts) -> Self {
+        let Definition { name, terms, tags, patience, .. } = definition.clone();
+        let (id, packed_terms) = (terms.id(), terms.pack(&tags).unwrap_or_default());
+        let results = Mutex::new(Results::new(terms, patience, hosts));
+        Self { id, name, packed_terms, results, read_to: Arc::default() }
+    }
+
+    /// It may be held for a while, so call this only where blocking is allowed.
+    pub fn results(&self) -> MutexGuard<'_, Results> {
+        self.results.lock().expect("nothing panics while holding a hunt's results")
+    }
+
+    pub async fn read<T: Send + 'static>(
+        self: &Arc<Self>,
+        read: impl FnOnce(&Results) -> T + Send + 'static,
+    ) -> T {
+        let hunt = Arc::clone(self);
+        run_blocking(move || read(&hunt.results())).await
+    }
+
+    /// What to ask a host at this time, if it owes an answer.
+    pub fn ask(&self, agent: AgentId, now_s: i64, spell: Spell) -> Option<Ask> {
+        let results = self.results();
+        results.is_owed_by(agent).then(|| Ask {
+            terms: self.packed_terms.clone(),
+            age_s: (now_s + 1 - results.terms.started_s).try_into().unwrap_or(0),
+            wants_signature: results.signed < SIGNED_MATCHES,
+            spell,
+        })
+    }
+
+    /// Adds the batches that follow those that it has, up to a revision.
+    fn add_batches(&self, ledger: &Ledger, until: Revision) -> Result<(), Refusal> {
+        loop {
+            let next = self.results().next_batch();
+            let after = next.checked_sub(1).map(|it| batch_key(self.id, it));
+            let scan =
+                Scan { prefix: self.id.to_string(), after, reverse: false, limit: ROWS_AT_ONCE };
+            let mut rows = ledger.scan(tables::HUNT_BATCHES, scan)?;
+            rows.retain(|row| row.revision <= until);
+            for (number, row) in (next..).zip(&rows) {
+                if row.key != batch_key(self.id, number) {
+                    return Err(Refusal::unavailable("some of this hunt's answers are missing"));
+                }
+                let batch = tables::unpack(row)?;
+                self.results().add(batch);
+            }
+            if rows.len() < ROWS_AT_ONCE {
+                return Ok(());
+            }
+        }
+    }
+}
+
+impl Shelf {
+    pub fn start(standing: &tallyproof_asking::standing::Standing) -> Arc<Self> {
+        let (doubted, loaded, definitions, unsaved, saved) = Default::default();
+        let shelf = Arc::new(Self {
+            ledger: standing.ledger.clone(),
+            fleet: standing.fleet.clone(),
+            leases: standing.leases.clone(),
+            outsiders: standing.outsiders.clone(),
+            clones: standing.clones.clone(),
+            doubted,
+            loaded,
+            definitions,
+            unsaved,
+            saved,
+        });
+        tokio::spawn(Arc::clone(&shelf).keep_saving());
+        shelf
+    }
+
+    /// All that this querier's copy has, in order of name.
+    pub async fn definitions(&self) -> Result<Arc<[Definition]>, Refusal> {
+        let (revision, ledger) = (*self.ledger.watch(tables::HUNTS).borrow(), self.ledger.clone());
+        let mut known = self.definitions.lock().await;
+        if known.0 < revision || revision == 0 {
+            *known = (revision, run_blocking(move || Definition::all(&ledger)).await?.into());
+        }
+        Ok(Arc::clone(&known.1))
+    }
+
+    /// Newest first.
+    pub async fn open(&self) -> Result<Vec<(Definition, Arc<Loaded>)>, Refusal> {
+        let mut open = Vec::new();
+        for definition in self.definitions().await?.iter().filter(|it| it.closed.is_none()) {
+            open.push((definition.clone(), self.load(definition).await?));
+        }
+        open.sort_by_key(|it| std::cmp::Reverse(it.0.revision));
+        Ok(open)
+    }
+
+    /// The hunt, with all the batches that this querier has and that are on three disks.
+    pub async fn load(&self, definition: &Definition) -> Result<Arc<Loaded>, Refusal> {
+        let (id, is_closed) = (definition.id(), definition.closed.is_some());
+        let known = self.loaded().get(&id).map(|it| Arc::clone(&it.hunt));
+        let hunt = known.map_or_else(|| self.begin(definition), Ok)?;
+        let hunt = {
+            let (mut loaded, used_at) = (self.loaded(), Instant::now());
+            let entry = loaded.entry(id).or_insert(Entry { hunt, used_at, is_closed });
+            (entry.used_at, entry.is_closed) = (used_at, is_closed);
+            Arc::clone(&entry.hunt)
+        };
+        if is_closed {
+            self.tidy();
+        }
+        self.catch_up(&hunt).await?;
+        Ok(hunt)
+    }
+
+    fn begin(&self, definition: &Definition) -> Result<Arc<Loaded>, Refusal> {
+        let row = self.ledger.get(tables::HUNT_HOSTS, &definition.id().to_string())?;
+        let hosts =
+            tables::unpack(&row.ok_or_else(|| Refusal::not_found("the hunt has just expired"))?)?;
+        Ok(Arc::new(Loaded::new(definition, hosts)))
+    }
+
+    async fn catch_up(&self, hunt: &Arc<Loaded>) -> Result<(), Refusal> {
+        let mut until = *self.ledger.watch(tables::HUNT_BATCHES).borrow();
+        let mut read_to = Arc::clone(&hunt.read_to).lock_owned().await;
+        if *read_to >= until && until > 0 {
+            return Ok(());
+        }
+        let scan = Scan { prefix: hunt.id.to_string(), reverse: true, limit: 1, after: None };
+        let Some(last) = self.ledger.scan(tables::HUNT_BATCHES, scan)?.pop() else { return Ok(()) };
+        until = until.max(last.revision);
+        if last.revision <= *read_to {
+            *read_to = until;
+            return Ok(());
+        }
+        // Nobody drafts a batch before the one before it is known to be on three disks.
+        if self.ledger.await_saved(last.revision, ledger_deadline()).await.is_err() {
+            tracing::warn!(hunt = hunt.name, "its latest answers are not on three disks yet");
+            freshness::doubt();
+            until = last.revision - 1;
+        }
+        let (hunt, ledger) = (Arc::clone(hunt), self.ledger.clone());
+        run_blocking(move || hunt.add_batches(&ledger, until).map(|()| *read_to = until)).await
+    }
+
+    /// Takes an answer from this run of a host's agent, and has it saved soon.
+    pub fn take(&self, hunts: &[Arc<Loaded>], agent: AgentId, run: u32, answer: Answer) -> Taken {
+        let Some(hunt) = hunts.iter().find(|it| it.id == answer.hunt) else { return Taken::Done };
+        let has_leave = self.leases.latest(agent).map_or(0, |it| it.run) == run;
+        let outcome = if has_leave { answer.outcome } else { Outcome::Waiting(Wait::Leave) };
+        let host = self.standing(agent);
+        self.change(hunt, |it| it.take(agent, outcome, host))
+    }
+
+    /// Has whatever `change` leaves unsaved saved soon.
+    pub fn change<T>(&self, hunt: &Loaded, change: impl FnOnce(&mut Results) -> T) -> T {
+        let mut results = hunt.results();
+        let outcome = change(&mut results);
+        if results.has_unsaved() {
+            self.unsaved.notify_one();
+        }
+        outcome
+    }
+
+    pub fn standing(&self, agent: AgentId) -> Standing {
+        let mut doubted = self.doubted.lock().expect("nothing panics while holding the doubts");
+        doubted.take_if(|it| it.0.elapsed() >= DOUBTS_KEPT_FOR);
+        let (_, doubted) = doubted.get_or_insert_with(|| (Instant::now(), self.doubted()));
+        let now_s = now_s(&self.ledger);
+        // A host that answers while it counts as switched off is just back.
+        let on_since_s = self.leases.latest(agent).map_or(0, |it| match it.lease_s {
+            0 => it.at_s.min(now_s),
+            _ => now_s,
+        });
+        Standing { now_s, on_since_s, is_doubted: doubted.contains(agent.0) }
+    }
+
+    /// The hosts whose no cannot be believed just now.
+    pub fn doubted(&self) -> Hosts {
+        self.clones.doubts(Instant::now()).hosts().map(|it| it.0).collect()
+    }
+
+    /// Changes whenever this querier has saved some answers.
+    pub fn watch_saves(&self) -> watch::Receiver<()> {
+        self.saved.subscribe()
+    }
+
+    async fn keep_saving(self: Arc<Self>) {
+        loop {
+            self.tidy();
+            match self.save_some().await {
+                Ok(Some(pause)) => sleep(pause).await,
+                Ok(None) => drop(timeout(KEPT_FOR / 4, self.unsaved.notified()).await),
+                Err(refusal) => {
+                    tracing::debug!(refusal.reason, "cannot save hunts' answers yet");
+                    sleep(SAVE_EVERY.0).await;
+                }
+            }
+        }
+    }
+
+    /// Makes one change. Returns the pause before the next, or `None` if there was nothing to save.
+    async fn save_some(self: &Arc<Self>) -> Result<Option<Duration>, Refusal> {
+        let shelf = Arc::clone(self);
+        let (change, hunts, pause) = run_blocking(move || shelf.draft()).await?;
+        if hunts.is_empty() {
+            return Ok(None);
+        }
+        let changed = self.ledger.change(change, ledger_deadline()).await;
+        if !matches!(changed, Ok(Changed::Done(_))) {
+            self.ledger.sync(ledger_deadline()).await?;
+        }
+        for hunt in &hunts {
+            self.catch_up(hunt).await?;
+        }
+        self.saved.send_replace(());
+        // Queriers that have raced must not do so again in step.
+        let soon = || SAVE_EVERY.0.mul_f64(rand::random());
+        Ok(Some(if changed? == Changed::Conflict { soon() } else { pause }))
+    }
+
+    /// A change with the next batch of some hunts, those hunts, and the pause after it.
+    fn draft(&self) -> Result<(Change, Vec<Arc<Loaded>>, Duration), Refusal> {
+        let open = |it: &Entry| (!it.is_closed).then(|| Arc::clone(&it.hunt));
+        let mut hunts = Vec::from_iter(self.loaded().values().filter_map(open));
+        rand::seq::SliceRandom::shuffle(&mut hunts[..], &mut rand::rng());
+        let memory = |it: &Results| it.texts.bytes() + BYTES_PER_TEXT * it.texts.count();
+        let limits = match hunts.iter().map(|it| memory(&it.results())).sum::<usize>() {
+            ..OPEN_TEXT_BYTES => Limits::ONE_HUNT,
+            _ => Limits { different: 0, ..Limits::ONE_HUNT },
+        };
+        let (registry, now_s) = (self.fleet.registry(), now_s(&self.ledger));
+        let (mut change, mut drafted, mut bytes) = (Change::new(), Vec::new(), 0);
+        let mut pause = SAVE_EVERY.1;
+        for hunt in hunts.into_iter().filter(|it| it.results().has_unsaved()) {
+            let is_open = |it: &Definition| it.id() == hunt.id && it.closed.is_none();
+            let Some(definition) = Definition::named(&self.ledger, &hunt.name)?.filter(is_open)
+            else {
+                hunt.results().drop_unsaved();
+                continue;
+            };
+            let (key, batch, earlier) = {
+                let results = hunt.results();
+                let batch = results.draft(now_s, limits, |it| registry.agent_key(it));
+                (batch_key(hunt.id, results.next_batch()), batch, results.ever_matched.len())
+            };
+            change = matched::log(&self.ledger, change, (&definition, &registry), &batch, earlier)?;
+            let row = tables::pack(&batch);
+            bytes += row.len();
+            if now_s - definition.terms.started_s < NEW_FOR_S || row.len() > CHANGE_BYTES / 8 {
+                pause = SAVE_EVERY.0;
+            }
+            change = change.expect(tables::HUNTS, &hunt.name, definition.revision);
+            change = change.expect(tables::HUNT_BATCHES, &key, None).put(
+                tables::HUNT_BATCHES,
+                &key,
+                row,
+            );
+            drafted.push(hunt);
+            if bytes >= CHANGE_BYTES {
+                return Ok((change, drafted, Duration::ZERO));
+            }
+        }
+        Ok((change, drafted, pause))
+    }
+
+    fn tidy(&self) {
+        let mut loaded = self.loaded();
+        let mut closed =
+            Vec::from_iter(loaded.values().filter(|it| it.is_closed).map(|it| it.used_at));
+        closed.sort_unstable_by(|a, b| b.cmp(a));
+        let too_old = closed.get(CLOSED_KEPT).copied();
+        loaded.retain(|_, it| {
+            let is_wanted = !it.is_closed || Some(it.used_at) > too_old;
+            Arc::strong_count(&it.hunt) > 1 || is_wanted && it.used_at.elapsed() < KEPT_FOR
+        });
+    }
+
+    fn loaded(&self) -> MutexGuard<'_, HashMap<HuntId, Entry>> {
+        self.loaded.lock().expect("nothing panics while holding the hunts")
+    }
+}

@@ -1,0 +1,144 @@
+//! A hunt's rows in the ledger.
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use tallyproof_api::hunts::{ClosedBecause, Closing, WaitFor};
+use tallyproof_hunts::{Batch, Counts, HuntId, Patience, Tags, Terms};
+use tallyproof_ledger::{Change, Changed, Ledger, Revision, Row, Scan};
+use tallyproof_monitors::destination::Webhook;
+use tallyproof_published::lists;
+use tallyproof_serving::deadlines::ledger_deadline;
+use tallyproof_serving::refusal::Refusal;
+use tallyproof_tables as tables;
+
+const DELETED_AT_ONCE: usize = 64;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Definition {
+    pub name: String,
+    pub terms: Terms,
+    pub tags: Tags,
+    pub for_s: u32,
+    pub wait_for: WaitFor,
+    pub patience: Patience,
+    pub started_by: String,
+    pub webhook: Option<Webhook>,
+    /// Its page in the console, so that a call to the webhook is the same whichever querier makes it.
+    pub url: String,
+    /// From its start.
+    pub warnings: Vec<String>,
+    /// How many machines had been turned away when it started.
+    pub unregistered: u64,
+    /// A batch is saved only if the row is as it was while this was `None`.
+    pub closed: Option<Closing>,
+    /// Set soon after it closes, so that a list of hunts need not read their batches.
+    pub final_counts: Option<Counts>,
+    /// Of the row that this was read from.
+    #[serde(skip)]
+    pub revision: Option<Revision>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Told {
+    /// The webhook has accepted this many of the first matches.
+    pub matches: u64,
+    /// Why the last call failed, if it did.
+    pub error: Option<String>,
+}
+
+impl Definition {
+    /// From this querier's copy.
+    pub fn named(ledger: &Ledger, name: &str) -> Result<Option<Self>, Refusal> {
+        ledger.get(tables::HUNTS, name)?.as_ref().map(Self::of).transpose()
+    }
+
+    /// A 404 only if it is certain that there is none.
+    pub async fn find(ledger: &Ledger, name: &str) -> Result<Self, Refusal> {
+        if let Some(found) = Self::named(ledger, name)? {
+            return Ok(found);
+        }
+        ledger.sync(ledger_deadline()).await?;
+        Self::named(ledger, name)?
+            .ok_or_else(|| Refusal::not_found(format!("no hunt is named `{name}`")))
+    }
+
+    pub fn all(ledger: &Ledger) -> Result<Vec<Self>, Refusal> {
+        ledger.scan(tables::HUNTS, Scan::default())?.iter().map(Self::of).collect()
+    }
+
+    fn of(row: &Row) -> Result<Self, Refusal> {
+        Ok(Self { revision: Some(row.revision), ..tables::decode(row)? })
+    }
+
+    pub fn id(&self) -> HuntId {
+        self.terms.id()
+    }
+
+    pub fn ends_s(&self) -> i64 {
+        self.terms.started_s + i64::from(self.for_s)
+    }
+
+    /// It has at least `for_s`, though its start is rounded down.
+    pub fn is_overdue(&self, ledger: &Ledger) -> bool {
+        self.ends_s() < now_s(ledger)
+    }
+
+    /// Adds this row to a change, which fails if the row has changed since it was read.
+    pub fn write(&self, mut change: Change) -> Change {
+        if self.wait_for == WaitFor::AllHosts && self.final_counts.is_none() {
+            change = match self.closed {
+                None => change.put(tables::OPEN_HUNTS, &self.name, ""),
+                Some(_) => change.delete(tables::OPEN_HUNTS, &self.name),
+            };
+        }
+        change.expect(tables::HUNTS, &self.name, self.revision).put(
+            tables::HUNTS,
+            &self.name,
+            tables::encode(self),
+        )
+    }
+
+    /// `by` is whoever stops it.
+    pub async fn close(
+        mut self,
+        ledger: &Ledger,
+        because: ClosedBecause,
+        by: Option<&str>,
+    ) -> Result<Changed, Refusal> {
+        self.closed = Some(Closing { because, at: time(now_s(ledger)), by: by.map(Into::into) });
+        let change = by.map_or_else(Change::new, |by| tables::audited(by, "hunt.stop", &self.name));
+        let change = lists::release(ledger, change, &self.id().to_string(), &self.terms.lists)?;
+        tables::once::commit(ledger, self.write(change)).await
+    }
+}
+
+pub fn batch_key(hunt: HuntId, number: usize) -> String {
+    format!("{hunt}/{number:010}")
+}
+
+/// A batch that is known to have been saved.
+pub fn read_batch(ledger: &Ledger, hunt: HuntId, number: usize) -> Result<Batch, Refusal> {
+    let row = ledger.get(tables::HUNT_BATCHES, &batch_key(hunt, number))?;
+    tables::unpack(&row.ok_or_else(|| Refusal::not_found("the hunt has just expired"))?)
+}
+
+/// Deletes some more of the rows of a hunt that has expired.
+pub async fn clear_away(ledger: &Ledger, id: &str) -> Result<(), Refusal> {
+    let scan = Scan { prefix: id.into(), limit: DELETED_AT_ONCE, ..Scan::default() };
+    let change = match &ledger.scan(tables::HUNT_BATCHES, scan)?[..] {
+        [] => Change::new().delete(tables::HUNT_WEBHOOKS, id).delete(tables::EXPIRED_HUNTS, id),
+        rows => rows
+            .iter()
+            .fold(Change::new(), |change, row| change.delete(tables::HUNT_BATCHES, &row.key)),
+    };
+    Ok(ledger.change(change, ledger_deadline()).await.map(drop)?)
+}
+
+/// By the queriers' clocks together, so that no one wrong clock ends a hunt.
+pub fn now_s(ledger: &Ledger) -> i64 {
+    (ledger.agreed_time_ms() / 1000) as i64
+}
+
+pub fn time(unix_s: i64) -> Timestamp {
+    Timestamp::from_second(unix_s).unwrap_or_default()
+}

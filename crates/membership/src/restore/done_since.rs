@@ -1,0 +1,32 @@
+//! What people have done in this history, which a keepsake from another must not undo.
+
+use tallyproof_ledger::{Ledger, Revision, Scan};
+use tallyproof_serving::refusal::Refusal;
+use tallyproof_tables::{self as tables, AUDIT, AuditEntry, OPERATOR};
+
+pub struct DoneSince(Vec<AuditEntry>);
+
+impl DoneSince {
+    pub fn read(ledger: &Ledger, revision: Revision) -> Result<Self, Refusal> {
+        let (mut entries, mut after) = (Vec::new(), None);
+        loop {
+            let page = Scan { after, reverse: true, limit: 1000, ..Scan::default() };
+            let mut rows = ledger.scan(AUDIT, page)?;
+            rows.retain(|row| row.revision > revision);
+            let page = rows.iter().flat_map(tables::decode::<AuditEntry>);
+            entries.extend(page.filter(|it| it.by != OPERATOR));
+            let Some(last) = rows.pop() else { return Ok(Self(entries)) };
+            after = Some(last.key);
+        }
+    }
+
+    pub fn subjects(&self, action: &str) -> impl Iterator<Item = &str> {
+        self.0.iter().filter(move |it| it.action == action).map(|it| &*it.subject)
+    }
+
+    /// For the registry's edits. Each part of their subjects starts with the name of what it changes.
+    pub fn changed(&self, action: &str, name: &str) -> bool {
+        let mut parts = self.subjects(action).flat_map(|it| it.split(", ").chain([it]));
+        parts.any(|it| it.strip_prefix(name).is_some_and(|rest| rest.starts_with(' ')))
+    }
+}

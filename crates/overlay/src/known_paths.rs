@@ -1,0 +1,71 @@
+//! Keeps the addresses from which hosts have knocked, across a restart.
+//!
+//! Hosts knock only every 25 s, and a knock may be lost. A querier that has neither this file nor the
+//! leader's addresses cannot ask hosts that relays hide, so it verifies few answers until they knock.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tallyproof_files as files;
+use tallyproof_ledger::{HistoryFilter, Ledger};
+use tallyproof_protocol::Contact;
+use tallyproof_serving::blocking::run_blocking;
+use tallyproof_serving::refusal::Refusal;
+use tokio::sync::oneshot;
+
+use crate::Overlay;
+
+const FILE: &str = "paths.bin";
+
+/// The whole file is written at once, so a larger fleet's is written less often.
+const PAUSE: Duration = Duration::from_secs(1);
+const PAUSE_PER_HOST: Duration = Duration::from_micros(100);
+
+/// Gives the protocol the saved addresses, and then saves them whenever they change.
+pub async fn keep(data_dir: &Path, overlay: Arc<Overlay>) {
+    let path = data_dir.join(FILE);
+    if let Some(known) = files::read(&path).ok().and_then(|it| postcard::from_bytes(&it).ok()) {
+        overlay.tell(move |querier, _, _| querier.restore_paths(known)).await;
+    } else {
+        overlay.tell(|querier, _, _| querier.lose_paths()).await;
+    }
+    tokio::spawn(save(path, overlay));
+}
+
+/// A fleet that has never been asked anything is new, and has lost no addresses.
+pub async fn begin_if_new(ledger: &Ledger, overlay: &Overlay) {
+    let newest = ledger.history(HistoryFilter { limit: 1, ..<_>::default() }).await;
+    if newest.is_ok_and(|it| it.items.is_empty()) {
+        overlay.tell(|querier, _, _| querier.restore_paths(Vec::new())).await;
+    }
+}
+
+/// The addresses, unless hosts have yet to knock since those were lost.
+pub async fn whole(overlay: &Overlay) -> Option<Vec<Option<Contact>>> {
+    let (reply, known) = oneshot::channel();
+    overlay
+        .tell(|it, now, _| _ = reply.send((!it.lacks_paths(now)).then(|| it.known_paths())))
+        .await;
+    known.await.ok()?
+}
+
+async fn save(path: PathBuf, overlay: Arc<Overlay>) -> Result<(), Refusal> {
+    let (mut saved, mut pause) = (0, PAUSE);
+    loop {
+        tokio::time::sleep(pause).await;
+        let changes = overlay.read(|it| it.path_changes()).await?;
+        if changes == saved {
+            continue;
+        }
+        let Some(known) = whole(&overlay).await else { continue };
+        pause = PAUSE + PAUSE_PER_HOST * known.len() as u32;
+        let path = path.clone();
+        let write = move || files::write(&path, &postcard::to_stdvec(&known)?);
+        match run_blocking(write).await {
+            Ok(()) => saved = changes,
+            // The ledger reports a disk that fails.
+            Err(error) => tracing::debug!("{error:#}"),
+        }
+    }
+}
