@@ -141,8 +141,13 @@ impl Question {
             if let Some(names) = &self.package_names
                 && matches!(verdict, Ok(false) | Err(EvalError::MissingKey(_)))
                 && self.names.iter().any(|it| it == fact)
-                && let Some((other, names)) =
-                    source_names::other_reading(host, in_sources, names, lists, &meter)?
+                && let Some((other, names)) = source_names::other_reading(
+                    host,
+                    in_sources,
+                    (&self.plan, names),
+                    lists,
+                    &meter,
+                )?
                 && self.verdict(&other, lists, &meter) != verdict
             {
                 let error = match in_sources {

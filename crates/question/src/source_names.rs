@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 
 use crate::error::{EvalError, Outcome};
+use crate::functions::{Body, Function};
 use crate::installed::VERSIONS;
 use crate::list::{ListKind, Lists};
 use crate::meter::Meter;
@@ -20,10 +21,19 @@ use crate::{Host, marks};
 const ARCHITECTURES: &str = "all any native amd64 arm64 armel armhf i386 loong64 mips64el mipsel \
     ppc64el riscv64 s390x noarch src x86_64 x86_64_v2 i586 i686 aarch64 armv7hl ppc64 ppc64le";
 
+pub fn architectures() -> impl Iterator<Item = &'static str> {
+    ARCHITECTURES.split(' ')
+}
+
+/// What comes before the architecture, if the name ends in one.
+pub fn before_architecture(name: &str) -> Option<&str> {
+    let is_known = |it: &(&str, &str)| architectures().any(|known| known == it.1);
+    name.rsplit_once([':', '.']).filter(is_known).map(|it| it.0)
+}
+
 /// The name in `libc6:amd64`, `glibc.x86_64` or `glibc-2.34-100.el9.x86_64`. Any other stays whole.
 pub fn without_architecture(name: &str) -> &str {
-    let is_known = |it: &(&str, &str)| ARCHITECTURES.split(' ').any(|known| known == it.1);
-    let Some((bare, _)) = name.rsplit_once([':', '.']).filter(is_known) else { return name };
+    let Some(bare) = before_architecture(name) else { return name };
     let is_number = |it: &str| it.starts_with(|it: char| it.is_ascii_digit());
     match Vec::from_iter(bare.rsplitn(3, '-'))[..] {
         [release, version, name] if is_number(release) && is_number(version) => name,
@@ -50,13 +60,43 @@ pub fn spelled_in(plan: &Node) -> Vec<Vec<u8>> {
     found[0].difference(&found[1]).map(|it| it.to_vec()).collect()
 }
 
-/// The host with the names that are `spelled` or listed read as sources in `packages`, or, if
+/// The tests that a loop over `fact` makes of part of a name, such as `p.contains("ssl")`.
+fn patterns_in<'a>(node: &'a Node, fact: &str, variable: Option<usize>) -> Vec<&'a Node> {
+    let variable = match node {
+        Node::Loop(it) if matches!(&it.range, Node::Fact(own) if **own == *fact.as_bytes()) => {
+            Some(it.variable)
+        }
+        _ => variable,
+    };
+    let children = node.children();
+    match (node, &children[..]) {
+        (Node::Matches(..), [Node::Variable(it)])
+        | (Node::Call(..), [Node::Variable(it), Node::Literal(_)])
+            if variable == Some(*it) =>
+        {
+            vec![node]
+        }
+        _ => children.into_iter().flat_map(|it| patterns_in(it, fact, variable)).collect(),
+    }
+}
+
+fn fits<'a>(name: &'a [u8], pattern: &'a Node, meter: &'a Meter) -> Outcome<'a, bool> {
+    match (pattern, &pattern.children()[..]) {
+        (Node::Matches(_, pattern), _) => pattern.is_match(name, meter),
+        (Node::Call(Function { body: Body::Native(test), .. }, _), [_, Node::Literal(part)]) => {
+            Ok(matches!(test(&[Value::Text(name), part.value()], meter)?, Some(Value::Bool(true))))
+        }
+        _ => Ok(false),
+    }
+}
+
+/// The host with the names that are `spelled`, listed or fit a pattern read as sources in `packages`, or, if
 /// `in_sources`, as built packages in `source_packages`. Also those for which that makes a
 /// difference. `None` if there are none.
 pub fn other_reading(
     host: &Host,
     in_sources: bool,
-    spelled: &[Vec<u8>],
+    (plan, spelled): (&Node, &[Vec<u8>]),
     lists: Lists<'_>,
     meter: &Meter,
 ) -> Result<Option<(Host, Vec<String>)>, EvalError> {
@@ -79,11 +119,17 @@ pub fn other_reading(
     };
     let differs = |name: &&[u8]| meant(name).is_some();
     let mut names = BTreeSet::from_iter(spelled.iter().map(Vec::as_slice).filter(differs));
-    for name in (0..all.len()).take_while(|_| !lists.is_empty()).map(|at| all.entry(at).0) {
-        if differs(&name) && is_listed(name, lists, meter)? {
+    let patterns = patterns_in(plan, VERSIONS[usize::from(in_sources)][0], None);
+    for name in names_in(all).take_while(|_| !lists.is_empty() || !patterns.is_empty()) {
+        let mut tests = patterns.iter().map(|it| fits(name, it, meter));
+        let fits = tests.find(|it| !matches!(it, Ok(false))).transpose()?.is_some();
+        if (fits || !lists.is_empty()) && differs(&name) && (fits || is_listed(name, lists, meter)?)
+        {
             names.insert(name);
         }
     }
+    let listed = listed_with_architectures(asked[0].into_iter().chain([all]), lists, host)?;
+    names.extend(listed.iter().map(String::as_bytes).filter(differs));
     let names = Vec::from_iter(names.into_iter().filter_map(|it| str::from_utf8(it).ok()));
     if names.is_empty() {
         return Ok(None);
@@ -118,6 +164,32 @@ fn is_listed<'a>(name: &'a [u8], lists: Lists<'a>, meter: &'a Meter) -> Outcome<
         }
     }
     Ok(false)
+}
+
+/// The entries of lists that are one of these packages with an architecture. The search has a budget of its
+/// own, so that it fails no host that has the steps to look each package up once.
+fn listed_with_architectures<'a>(
+    maps: impl Iterator<Item = PackedMap<'a>>,
+    lists: Lists<'_>,
+    host: &Host,
+) -> Outcome<'static, Vec<String>> {
+    let mut found = Vec::new();
+    for map in maps {
+        for (_, list) in lists.iter().filter(|it| it.1.kind == ListKind::Text) {
+            let meter = Meter::for_host(host);
+            for name in names_in(map).filter_map(|it| str::from_utf8(it).ok()) {
+                let is_it = |it: &String| {
+                    it.len() > name.len() && without_architecture(it).eq_ignore_ascii_case(name)
+                };
+                found.extend(list.continuing(name, &meter)?.into_iter().filter(is_it));
+            }
+        }
+    }
+    Ok(found)
+}
+
+fn names_in(map: PackedMap<'_>) -> impl Iterator<Item = &[u8]> {
+    (0..map.len()).map(move |at| map.entry(at).0)
 }
 
 fn map<'a>(facts: PackedMap<'a>, name: &str) -> Option<PackedMap<'a>> {

@@ -481,6 +481,23 @@ fn a_package_is_not_denied_by_a_name_that_has_an_architecture() {
 }
 
 #[test]
+fn a_package_is_not_denied_by_a_pattern_that_fits_only_its_source() {
+    let facts =
+        json!({"packages": {"libssl3": "3.0.11-1"}, "source_packages": {"openssl": "3.0.11-1"}});
+    check(
+        facts,
+        &[
+            ("packages.exists(p, p.contains('opens'))", FAILS),
+            ("packages.exists(p, p.matches('^opens+l$') && packages[p] < '3.0.13')", FAILS),
+            ("source_packages.exists(s, s.startsWith('libssl'))", FAILS),
+            ("packages.exists(p, p.startsWith('openssl') && packages[p] < '3.0.11')", NO),
+            ("packages.exists(p, string(p).contains('opens') || p.endsWith('nginx'))", NO),
+            ("packages.exists(p, p.contains('ssl'))", YES),
+        ],
+    );
+}
+
+#[test]
 fn a_system_is_not_denied_by_another_of_its_names() {
     let system = |id, version| json!({"os": {"id": id, "version": version}});
     check(

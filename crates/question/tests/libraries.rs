@@ -185,3 +185,28 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_package_is_not_denied_by_a_list_that_gives_its_architecture() {
+    let names = ["libc6", "grub-efi-amd64", "xz-libs"].map(|it| (it, "5.6.0-2"));
+    let debian = host(json!({
+        "libraries": [], "os": {"id": "debian", "version": "12"}, "package_manager": "dpkg",
+        "packages": Value::from_iter(names), "source_packages": {},
+    }));
+    for entry in ["debian:12 libc6:amd64", "* grub-efi-amd64:amd64 <6", "xz-libs.x86_64@5.6.0-2"] {
+        assert_eq!(is_listed(&debian, &[entry]), Some(true), "{entry}");
+    }
+    let others = ["* libc6:amd64 <5", "* grub-efi", "* grub-efi-arm64:amd64", "npm libc6:amd64"];
+    assert_eq!(is_listed(&debian, &others), Some(false));
+    assert_eq!(
+        is_listed(&with_library("Maven", "a.b:native", None), &["Maven native"]),
+        Some(true)
+    );
+    assert_eq!(is_listed(&with_library("PyPI", "a-arm64", None), &["* A.arm64"]), Some(true));
+
+    let in_text = |it| verdict("packages.exists(p, p in lists.a)", &debian, ListKind::Text, it);
+    for entry in [&["libc6:amd64"], &["XZ-libs.x86_64"], &["xz-libs-5.6.0-2.fc40.x86_64"]] {
+        assert_eq!(in_text(entry), None, "{entry:?}");
+    }
+    assert_eq!(in_text(&["libc6-dev:amd64", "libc6.1", "xz-libs2.x86_64"]), Some(false));
+}

@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::fmt;
+use std::sync::LazyLock;
 
 use super::search::SEARCH_STEPS;
 use super::table::Key;
@@ -12,6 +13,7 @@ use crate::error::{Failure, Outcome};
 use crate::kind::Kind;
 use crate::marks::{Mark, member, text};
 use crate::meter::Meter;
+use crate::source_names::{architectures, before_architecture};
 use crate::spelled::Spelled;
 use crate::value::Value;
 use crate::version::{self, UNREADABLE, without_epoch};
@@ -159,6 +161,12 @@ impl Affected {
         format!("{}{self}", start_of_key(&self.name)).into_bytes().into()
     }
 
+    /// A flaw is in a package for whichever architecture an advisory names.
+    fn is_system_package(&self, name: &str) -> bool {
+        let bare = before_architecture(&self.name);
+        [Some(&*self.name), bare].into_iter().flatten().any(|it| it.eq_ignore_ascii_case(name))
+    }
+
     fn has_version(&self, version: Option<Value<'_>>, meter: &Meter) -> Outcome<'static, bool> {
         let Some(value @ Value::Marked(text, Mark::Version(rules))) = version else {
             return if self.bounds.is_empty() { Ok(true) } else { Err(NO_VERSION) };
@@ -194,8 +202,20 @@ fn every<E>(tests: impl Iterator<Item = Result<bool, E>>) -> Result<bool, E> {
     all
 }
 
+/// The same for all names that may be equal, so it has no group and no architecture.
 fn start_of_key(name: &str) -> String {
-    folded(name.rsplit(':').next().unwrap_or(name)) + "\0"
+    static ENDINGS: LazyLock<Vec<String>> = LazyLock::new(|| architectures().map(folded).collect());
+    // Maven's artifacts follow a colon too, and may be any word.
+    let is_word = |it: &str| ["all", "any", "native", "src"].contains(&it);
+    let folded = folded(name);
+    let mut start = folded.as_str();
+    while let Some(bare) = ENDINGS.iter().find_map(|ending| {
+        let rest = start.strip_suffix(ending.as_str())?;
+        rest.strip_suffix('-').or(rest.strip_suffix(':').filter(|_| !is_word(ending)))
+    }) {
+        start = bare;
+    }
+    format!("{}\0", start.rsplit(':').next().unwrap_or_default())
 }
 
 impl List<'_> {
@@ -225,7 +245,7 @@ impl List<'_> {
         let (library, mut entries) = (Ecosystem::named(ecosystem), self.named_like(name, meter)?);
         entries.retain(|it| match library {
             Some(library) => library.is_same(name, &it.name),
-            None => it.name.eq_ignore_ascii_case(name),
+            None => it.is_system_package(name),
         });
         let is_of_this_system = |it: &Affected| matches!(&it.origin, Origin::System(own) if own.split_once(':').is_some_and(|it| it.0 == ecosystem && it.1 != "*"));
         let lacks_release = entries.iter().any(is_of_this_system);
@@ -261,8 +281,11 @@ impl List<'_> {
     pub(super) fn find_name(&self, name: &str, meter: &Meter) -> Outcome<'static, Option<Key>> {
         let is_same = |it: &&Affected| match it.origin {
             Origin::Library(ecosystem) => ecosystem.is_same(name, &it.name),
-            Origin::System(_) => it.name.eq_ignore_ascii_case(name),
-            Origin::Any => Ecosystem::ALL.iter().any(|any| any.is_same(name, &it.name)),
+            Origin::System(_) => it.is_system_package(name),
+            Origin::Any => {
+                it.is_system_package(name)
+                    || Ecosystem::ALL.iter().any(|any| any.is_same(name, &it.name))
+            }
         };
         Ok(self.named_like(name, meter)?.iter().find(is_same).map(Affected::key))
     }

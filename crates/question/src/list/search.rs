@@ -49,6 +49,20 @@ impl List<'_> {
         }
     }
 
+    /// The entries of a list of texts that go on from `name` with a colon, a dot, or a hyphen and a digit.
+    pub(crate) fn continuing(&self, name: &str, meter: &Meter) -> Outcome<'static, Vec<String>> {
+        meter.spend_on_list(SEARCH_STEPS + name.len())?;
+        let (start, mut found) = (name.to_lowercase(), Vec::new());
+        for key in self.searched.starting_with(start.as_bytes()) {
+            meter.spend_on_list(1)?;
+            if let [b':' | b'.', ..] | [b'-', b'0'..=b'9', ..] = key[start.len()..] {
+                meter.spend_on_list(READING_STEPS)?;
+                found.push(self.entry(&key));
+            }
+        }
+        Ok(found)
+    }
+
     pub(crate) fn entry(&self, key: &[u8]) -> String {
         self.kind.entry(key)
     }
