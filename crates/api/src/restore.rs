@@ -11,8 +11,8 @@ pub const NOT_KEPT_HEADER: &str = "tallyproof-not-kept";
 pub const NOT_KEPT: &str = "The change is made, but none of the 16 oldest relays is known to have it, so \
     restoring an earlier backup would undo it without a trace. Start one of those, or take a backup.";
 pub const AWAITS_A_KEEPER: &str = "Most queriers have restarted, and none of the 16 oldest relays has \
-    shown since that their disks are the latest. Start one of those. If you know that the disks are the \
-    latest, run `tallyproof restore confirm` on a querier.";
+    shown since that their disks are the latest. Start one of those, if there is any. If you know that \
+    the disks are the latest, run `tallyproof restore confirm` on a querier.";
 
 /// The fleet's tokens, what else people have set, and its latest changes of members, signed and
 /// encrypted for the queriers alone.

@@ -8,7 +8,7 @@ use std::{io, mem};
 
 use bytes::Bytes;
 use rustix::process::{Resource, getrlimit};
-use tallyproof_api::tunnel::BESIDE_ANOTHER;
+use tallyproof_api::tunnel::{BESIDE_ANOTHER, PER_QUERIER};
 use tallyproof_net::{Link, Waker};
 use tallyproof_protocol::Outbox;
 use tallyproof_protocol::wire::{tunnel_address, tunnel_owner};
@@ -16,10 +16,10 @@ use tallyproof_registry::AgentId;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 /// Room for a tenth of 400,000 hosts, and under a fifth. Hosts that find none are unheard.
-const MAX_TUNNELS: u64 = 65_536;
-/// A host's old tunnel may be dead, or be its clone's, which sweeps must hear to find it out. So both get
-/// what is sent, and a third takes the oldest's place.
-const PER_HOST: usize = 4;
+const MAX_TUNNELS: u64 = 65_536 * PER_QUERIER as u64;
+/// A host's old tunnels may be dead, or be its clone's, which must be heard to be found out. So two
+/// machines' worth get what is sent, and a further one takes the oldest's place.
+const PER_HOST: usize = 2 * PER_QUERIER;
 /// What may wait for one host, and from all of them. More is lost, as at a full socket.
 const MAX_LEAVING: usize = 64;
 const MAX_ARRIVED_BYTES: usize = 4 << 20;
@@ -176,22 +176,28 @@ mod tests {
     }
 
     #[test]
-    fn tunnels_are_bounded_in_all_and_for_each_host_and_one_that_is_not_read_holds_up_no_other() {
-        let mut link = link(4);
-        let [mut oldest, stalled, mut newest] = [0; 3].map(|n| link.1.open(AgentId(n)).unwrap());
-        let mut other = link.1.open(AgentId(1)).unwrap();
-        assert!(link.1.open(AgentId(2)).is_none());
+    fn tunnels_are_bounded_in_all_and_for_each_host() {
+        let link = link(PER_HOST + 1);
+        let own = [(); PER_HOST + 1].map(|()| link.1.open(AgentId(0)).unwrap());
+        assert!(link.1.open(AgentId(1)).is_none());
+        let [oldest, newer @ ..] = own;
+        assert!(oldest.leaving.is_closed() && !newer.iter().any(|it| it.leaving.is_closed()));
+        drop(oldest);
+        assert!(link.1.open(AgentId(1)).is_some());
+    }
 
+    #[test]
+    fn a_tunnel_that_is_not_read_holds_up_no_other() {
+        let mut link = link(3);
+        let [stalled, mut beside, mut other] = [0, 0, 1].map(|n| link.1.open(AgentId(n)).unwrap());
+        assert_eq!(beside.leaving.try_recv().unwrap(), BESIDE_ANOTHER);
         let mut outbox = Outbox::default();
         [0, 1].into_iter().for_each(|n| outbox.push(tunnel_address(AgentId(n)), b"ask", 3));
         for _ in 0..2 * MAX_LEAVING {
             link.send(&outbox);
-            assert!(newest.leaving.try_recv().is_ok() && other.leaving.try_recv().is_ok());
+            assert!(beside.leaving.try_recv().is_ok() && other.leaving.try_recv().is_ok());
         }
         assert!(other.leaving.is_empty() && link.0.0.is_empty());
         assert_eq!(stalled.leaving.len(), MAX_LEAVING);
-        assert_eq!(oldest.leaving.try_recv(), Err(mpsc::error::TryRecvError::Disconnected));
-        drop(oldest);
-        assert!(link.1.open(AgentId(2)).is_some());
     }
 }

@@ -118,6 +118,7 @@ fn describe(
             "They have all restarted, or lost touch before the ledger was lost, so they may lack its \
              last changes."
         }
+        false if keepers == 0 => "Only relays keep such a record.",
         false => "That is too few.",
     };
     let mut next = match stage {

@@ -8,7 +8,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Instant;
 
-use tallyproof_api::tunnel::BESIDE_ANOTHER;
+use tallyproof_api::tunnel::{BESIDE_ANOTHER, PER_QUERIER};
 use tallyproof_daemon::background_fetch::Caller;
 use tallyproof_net::{Link, Waker};
 use tallyproof_protocol::wire::{Frame, FromAgent, Kind};
@@ -24,7 +24,7 @@ const MAX_STRAYS: usize = 64;
 pub struct HostLink {
     pub udp: LanLink,
     waker: Waker,
-    /// One for each querier's URL, or none while UDP works.
+    /// [`PER_QUERIER`] for each querier's URL, or none while UDP works.
     tunnels: Vec<Tunnel>,
     /// What has come by UDP from queriers that have a tunnel.
     strays: Vec<(SocketAddr, Vec<u8>)>,
@@ -63,7 +63,8 @@ impl HostLink {
                 let pump = pump.inspect_err(|it| tracing::warn!("cannot start a tunnel: {it}"));
                 Some(Tunnel { pump: pump.ok()?, querier: None, address: None })
             };
-            self.tunnels = (0..caller.queriers.len()).flat_map(|it| vec![it; std::env::var("X_LANES").map_or(1, |it| it.parse().unwrap())]).filter_map(start).collect();
+            let urls = (0..caller.queriers.len()).flat_map(|it| [it; PER_QUERIER]);
+            self.tunnels = urls.filter_map(start).collect();
         }
         if std::mem::take(&mut self.is_beside_another) {
             agent.note_second_address(now);

@@ -12,6 +12,8 @@ use tallyproof_daemon::background_fetch::Caller;
 use tallyproof_net::{Bell, Waker};
 use tungstenite::{Error, Message};
 
+use crate::platform::retry_steadily;
+
 /// More datagrams than this, either way, are lost, as at a full socket.
 const MAX_WAITING: usize = 256;
 /// Each attempt comes at a random time within a pause, which doubles from the first to the longest.
@@ -104,7 +106,7 @@ impl Thread {
     /// `Ok` once the tunnel is no longer wanted.
     fn carry(&self, mut socket: TunnelSocket) -> Result<()> {
         socket.get_ref().sock.set_nonblocking(true)?;
-        socket2::SockRef::from(&socket.get_ref().sock).set_tcp_thin_linear_timeouts(std::env::var("X_THIN").is_ok()).ok();
+        retry_steadily(&socket.get_ref().sock);
         let (mut heard_at, mut ping_at) = (Instant::now(), Instant::now() + PING_EVERY);
         loop {
             while let Some(message) = unless_blocked(socket.read())? {

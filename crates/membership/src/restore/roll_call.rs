@@ -53,6 +53,7 @@ impl RollCall {
         let due = || {
             let last = vouched::read(&self.ledger)?;
             let word = self.roll().word(last, self.keepers(), Instant::now());
+            let word = word.filter(|_| last.holds || !self.needs_an_admin());
             Ok::<_, Refusal>(word.map(|it| vouched::by_the_keepers(last, it)))
         };
         if due()?.is_some() {
@@ -85,6 +86,11 @@ impl RollCall {
             self.ledger.hold_answers(!is_sure || gate.is_none_or(|it| !it.is_open()));
             tokio::time::sleep(if serves { LOOK_EVERY } else { LOOK_AT_FIRST_EVERY }).await;
         }
+    }
+
+    /// With no keeper, nothing would show that disks which were rolled back lack a host that is off.
+    fn needs_an_admin(&self) -> bool {
+        self.keepers() == 0 && !self.fleet.registry().agents.is_empty()
     }
 
     fn keepers(&self) -> usize {

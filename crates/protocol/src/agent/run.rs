@@ -3,7 +3,10 @@
 
 use std::{net::SocketAddr, time::Duration};
 
-use super::{Agent, next_idle, twins::{Twins, Way}};
+use super::{
+    Agent, next_idle,
+    twins::{Twins, Way},
+};
 use crate::{
     Node, Outbox, Time,
     replay_window::ReplayWindow,

@@ -109,7 +109,7 @@ async fn serve_requests(
     socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES).ok();
     socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(MAX_STALL)).ok();
     // A tunnel's few segments would wait twice as long after each loss. See journal/tunnels.md.
-    socket2::SockRef::from(&socket).set_tcp_thin_linear_timeouts(std::env::var("X_THIN").is_ok()).ok();
+    socket2::SockRef::from(&socket).set_tcp_thin_linear_timeouts(true).ok();
     let (reader, writer) = socket.into_split();
     let requested = Notify::new();
     let mut stopped = pin!(async {

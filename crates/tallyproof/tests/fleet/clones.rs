@@ -225,7 +225,7 @@ fn a_copy_on_other_hardware_never_answers_as_the_original_even_if_that_is_off() 
 }
 
 /// Copies `h0`, which goes on running, to other hardware.
-fn copy_to_other_hardware(rig: &mut Rig) {
+pub fn copy_to_other_hardware(rig: &mut Rig) {
     rig.stop("h0", Signal::TERM);
     fs::remove_file(rig.path("h0/data/machine.json")).unwrap();
     install(rig, "h0", "02:00:00:00:00:01");

@@ -3,15 +3,18 @@
 use std::collections::HashMap;
 use std::io::{self, BufRead, BufReader, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
-use std::thread;
+use std::{fs, thread};
 
 use rustix::process::Signal;
-use serde_json::Value;
+use serde_json::{Value, json};
 use tallyproof_agent::AgentConfig;
 use tallyproof_api::client::TunnelSocket;
 use tallyproof_protocol::wire::{Kind, LinkKey};
 
+use crate::clones::{configure, copy_to_other_hardware};
+use crate::restore::{ledger, restart_from_backup};
 use crate::rig::{QUESTION, Rig, eventually, free_port};
+use crate::rollbacks::{await_unconfirmed, roll_every_disk_back, snapshot_every_disk};
 
 /// An HTTP proxy that wants a password, and connects only the `routes`. Returns its URL.
 fn proxy(routes: HashMap<String, String>) -> String {
@@ -66,6 +69,10 @@ fn hosts_with_no_udp_are_counted_through_a_proxy_whichever_querier_is_killed() {
     assert_eq!(rig.ask(QUESTION).1["count"], 2);
     assert_eq!(rig.get("/v1/hosts/h0")["direct_path"], "over_https");
     assert_ne!(rig.get("/v1/hosts/h1")["direct_path"], "over_https");
+    eventually("a metric counts them", || {
+        let metrics = String::from_utf8(rig.client.get("/metrics").unwrap().body).unwrap();
+        metrics.contains("tallyproof_tunnelled_hosts 3\n")
+    });
     for (index, querier) in ["q1", "q2", "q3"].into_iter().enumerate() {
         rig.stop(querier, Signal::KILL);
         await_verified(&rig, 6);
@@ -82,13 +89,20 @@ fn a_tunnel_is_refused_to_strangers_and_closed_at_anything_but_its_hosts_datagra
     let impostor = rig.client_as("h0").signing(&rig.key("h1/agent.key"));
     assert!(format!("{:#}", impostor.open_tunnel(0).err().unwrap()).contains("401"));
 
+    // The querier may say that the last one is still open.
+    let read = |socket: &mut TunnelSocket| loop {
+        match socket.read() {
+            Ok(message) if message.is_binary() => {}
+            other => break other.map_err(Box::new),
+        }
+    };
     let is_closed_by = |bytes: Vec<u8>| {
         let (mut socket, _): (TunnelSocket, _) = rig.client_as("h0").open_tunnel(0).unwrap();
         socket.send(tungstenite::Message::Ping(<_>::default())).unwrap();
-        assert!(socket.read().unwrap().is_pong());
+        assert!(read(&mut socket).unwrap().is_pong());
         socket.send(bytes.into()).unwrap();
         socket.send(tungstenite::Message::Ping(<_>::default())).ok();
-        match socket.read() {
+        match read(&mut socket).map_err(|it| *it) {
             Err(tungstenite::Error::Io(error)) => error.kind() != io::ErrorKind::WouldBlock,
             other => other.is_err(),
         }
@@ -114,6 +128,66 @@ fn a_fleet_with_no_relay_gives_verified_answers_and_can_gain_one_later() {
     assert_eq!((code, &answer["count"]), (0, &2.into()), "{answer}");
     rig.add(&["r0".into()]);
     await_verified(&rig, 8);
+}
+
+/// The copy knows that it is one, and can tell no querier.
+fn assert_a_copy_with_no_https_is_found(mut rig: Rig, listen_udp: &str) {
+    let udp = AgentConfig::load(&rig.path("h0/agent.toml")).unwrap().listen_udp;
+    configure(&rig, "h0", |it| (it.listen_udp, it.lan) = (listen_udp.parse().unwrap(), false));
+    copy_to_other_hardware(&mut rig);
+    let interval = |rig: &Rig| rig.ask(r#"patch == "infected""#).1["interval"].take();
+    eventually("the host says no", || interval(&rig) == json!([0, 0]));
+    configure(&rig, "copy", |it| {
+        (it.listen_udp, it.queriers) = (udp, vec![format!("https://127.0.0.1:{}", free_port())])
+    });
+    rig.launch("copy");
+    eventually("the host has met its copy", || {
+        fs::read_to_string(rig.path("h0.log")).unwrap().contains("another machine has this")
+    });
+    (0..5).for_each(|_| assert_eq!(interval(&rig)[1], 1));
+}
+
+#[test]
+fn a_host_on_tunnels_does_not_say_no_beside_a_copy_that_has_only_udp() {
+    assert_a_copy_with_no_https_is_found(Rig::start(3, 1, 6), "[::1]:0");
+}
+
+#[test]
+fn a_host_in_a_fleet_with_no_relay_does_not_say_no_beside_a_copy_that_has_only_udp() {
+    assert_a_copy_with_no_https_is_found(Rig::start(3, 0, 6), "127.0.0.1:0");
+}
+
+/// The queriers forget a host that matches and is off.
+fn assert_only_an_admin_vouches(remember: fn(&mut Rig), forget: fn(&mut Rig)) {
+    let mut rig = Rig::start(3, 0, 0);
+    rig.add(&["h2".into()]);
+    await_verified(&rig, 1);
+    remember(&mut rig);
+    rig.enrol_all(&["h0".into()]);
+    forget(&mut rig);
+    eventually("the host that is left is heard", || {
+        let answer = rig.client.ask("true").and_then(|it| it.json::<Value>()).unwrap_or_default();
+        assert_ne!(answer["status"], "verified", "{answer}");
+        answer["count"] == 1
+    });
+    let (_, answer) = rig.ask(QUESTION);
+    assert!(answer["status"] != "verified" && answer["interval"][1] != 0, "{answer}");
+    rig.run(&["restore", "confirm"]);
+    await_verified(&rig, 1);
+}
+
+#[test]
+fn with_no_relay_no_answer_is_verified_after_a_restore_until_an_admin_confirms_it() {
+    let restore = |rig: &mut Rig| {
+        restart_from_backup(rig);
+        await_unconfirmed(rig);
+    };
+    assert_only_an_admin_vouches(|rig| ledger(rig, "backup"), restore);
+}
+
+#[test]
+fn with_no_relay_no_answer_is_verified_after_a_rollback_until_an_admin_confirms_it() {
+    assert_only_an_admin_vouches(snapshot_every_disk, roll_every_disk_back);
 }
 
 #[test]

@@ -13,3 +13,8 @@ pub use self::machine::{
 pub use self::sockets::Sockets;
 pub use self::until_reboot::UntilReboot;
 pub use self::waiting::{NetworkChanges, wait};
+
+/// While few segments are in flight, TCP then repeats a lost one six times before it doubles its pause.
+pub fn retry_steadily(stream: &std::net::TcpStream) {
+    socket2::SockRef::from(stream).set_tcp_thin_linear_timeouts(true).ok();
+}

@@ -22,3 +22,6 @@ pub fn overwrite(mut file: &File, bytes: &[u8]) -> io::Result<()> {
     file.rewind()?;
     file.write_all(bytes)
 }
+
+/// Windows has no way to keep TCP from doubling its pause at each loss.
+pub fn retry_steadily(_: &std::net::TcpStream) {}

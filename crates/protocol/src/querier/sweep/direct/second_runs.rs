@@ -26,7 +26,12 @@ impl SecondRuns {
 }
 
 impl OpenSweep {
-    pub fn look_for_second_runs(&mut self, part: usize, route: &Route, packed: &Packed) -> Option<()> {
+    pub fn look_for_second_runs(
+        &mut self,
+        part: usize,
+        route: &Route,
+        packed: &Packed,
+    ) -> Option<()> {
         let (receipts, second_runs) = (&*self.receipts, &mut self.direct.second_runs);
         let seats = Some(packed.seats & receipts.unrelayed[part]).filter(|it| !it.is_empty())?;
         let aggregate = Aggregate::try_from(packed.clone()).ok()?;
