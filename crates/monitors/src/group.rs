@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 
+use jiff::Timestamp;
 use tallyproof_ledger::Revision;
 use tallyproof_protocol::Capacity;
 use tallyproof_protocol::wire::Form;
@@ -47,11 +48,12 @@ struct Owner {
     turns: usize,
 }
 
-/// Owners take turns, so that one's many monitors cannot hold up another's few. Ledger revisions
-/// order the last checks without depending on any clock.
+/// Owners take turns, so that one's many monitors cannot hold up another's few. Of one owner's, those go
+/// first that have waited longest for their periods, so that a backlog of rare ones holds up no frequent
+/// one, and no check that must be repeated.
 pub fn group_of(
     mut monitors: Vec<Stored>,
-    share: Share,
+    (share, now): (Share, Timestamp),
     is_wanted: impl Fn(&Stored) -> bool,
 ) -> Vec<Stored> {
     let due_per_s: f64 = monitors.iter().map(|it| 1.0 / f64::from(it.definition.every_s)).sum();
@@ -63,6 +65,7 @@ pub fn group_of(
     }
     monitors.retain(is_wanted);
     monitors.sort_by_key(|monitor| monitor.state_revision.unwrap_or(monitor.revision));
+    monitors.sort_by(|a, b| b.periods_waited(now).total_cmp(&a.periods_waited(now)));
     let with_turn = |monitor: Stored| {
         let owner = owners.get_mut(monitor.definition.owner()).expect("every owner was listed");
         owner.turns += 1;

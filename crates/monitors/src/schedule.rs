@@ -85,7 +85,7 @@ impl Progress {
     }
 
     fn next_group(&self, all: Vec<Stored>, now: Timestamp) -> Vec<Stored> {
-        group_of(all, self.share, |it| it.is_due(now) || self.has_lost_track(it))
+        group_of(all, (self.share, now), |it| it.is_due(now) || self.has_lost_track(it))
     }
 
     /// The next group, if it has a watchful monitor that passed before `trouble`. Those count as due.
@@ -94,8 +94,9 @@ impl Progress {
         let is_outdated = |it: &Stored| {
             is_watchful(it) && it.state.last_check.as_ref().is_some_and(|it| it.at < trouble)
         };
-        let group =
-            group_of(all, self.share, |it| is_idle(it) && (is_outdated(it) || it.is_due(now)));
+        let group = group_of(all, (self.share, now), |it| {
+            is_idle(it) && (is_outdated(it) || it.is_due(now))
+        });
         if group.iter().any(is_outdated) { group } else { Vec::new() }
     }
 }
@@ -446,7 +447,7 @@ mod tests {
         let new = serde_json::from_value(json!({ "where": expression })).unwrap();
         let definition = Definition::new("m", &new, &Token::new(owner.into(), Role::Analyst), None);
         Stored {
-            definition,
+            definition: Definition { set_at: Timestamp::UNIX_EPOCH, ..definition },
             revision: 1,
             state: Default::default(),
             state_revision: Some(checked),
@@ -503,6 +504,22 @@ mod tests {
             let group = Progress::default().next_group(all, Timestamp::UNIX_EPOCH);
             assert_eq!(group[0].definition.owner(), "bob");
         }
+    }
+
+    #[test]
+    fn a_backlog_of_rare_monitors_holds_up_no_frequent_one_and_no_refused_check() {
+        let at = |seconds| Timestamp::UNIX_EPOCH + Duration::from_secs(seconds);
+        let last_at = |mut monitor: Stored, seconds| {
+            monitor.state.last_check.as_mut().unwrap().at = at(seconds);
+            monitor.state.told.0 = Some(Health::Verified);
+            Stored { state_revision: Some(seconds), ..monitor }
+        };
+        let mut all = vec![last_at(checked("rare", 3600, Status::Verified), 10); 100];
+        all.push(last_at(checked("frequent", 5, Status::Verified), 3600));
+        all.push(last_at(checked("refused", 3600, Status::Refused), 3575));
+        let group = Progress::default().next_group(all, at(3610));
+        let names = Vec::from_iter(group.iter().map(|it| &it.definition.name));
+        assert_eq!(names[..3], ["frequent", "refused", "rare"]);
     }
 
     #[test]

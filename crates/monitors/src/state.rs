@@ -113,6 +113,13 @@ impl State {
     /// next.
     pub fn is_due(&self, every_s: u32, above: u32, now: Timestamp) -> bool {
         let Some(last) = &self.last_check else { return true };
+        let period = |time: Timestamp| time.as_second() / i64::from(self.period_s(every_s, above));
+        period(now) != period(last.at)
+    }
+
+    /// How long it may go without its next check.
+    pub fn period_s(&self, every_s: u32, above: u32) -> u32 {
+        let Some(last) = &self.last_check else { return every_s.min(CONFIRM_WITHIN_S) };
         let may_move_on = match self.clearing_since {
             Some(_) => is_clear(last, above),
             None => self.firing_since.is_some() && has_fallen(last, above),
@@ -121,14 +128,12 @@ impl State {
             || last.awaits_list
             || self.is_doubted_by(last)
             || last.status == Status::Refused;
-        let period_s = match self.clearing_since {
+        match self.clearing_since {
             _ if is_owed => every_s.min(CONFIRM_WITHIN_S),
             Some(_) => every_s.min(CLEARING_EVERY_S),
             None if self.has_hosts_off => every_s.min(CLOSED_EVERY_S),
             None => every_s,
-        };
-        let period = |time: Timestamp| time.as_second() / i64::from(period_s);
-        period(now) != period(last.at)
+        }
     }
 
     /// Whether another check like this one would change the monitor's health.

@@ -208,11 +208,22 @@ impl Stored {
     }
 
     pub fn is_due(&self, now: Timestamp) -> bool {
-        let Self { definition, state, revision, .. } = self;
-        state.checked_revision != *revision
-            || state.is_check_wanted
-            || state.is_from_backup
-            || state.is_due(definition.every_s, definition.above, now)
+        self.is_due_at_once()
+            || self.state.is_due(self.definition.every_s, self.definition.above, now)
+    }
+
+    fn is_due_at_once(&self) -> bool {
+        let Self { state, revision, .. } = self;
+        state.checked_revision != *revision || state.is_check_wanted || state.is_from_backup
+    }
+
+    /// How many of its periods it has waited for a check. One that is due at once starts at 1.
+    /// A time that a fast clock stamped counts as if it were as long ago.
+    pub fn periods_waited(&self, now: Timestamp) -> f64 {
+        let Self { definition: Definition { every_s, above, set_at, .. }, state, .. } = self;
+        let since = state.last_check.as_ref().map_or(*set_at, |it| it.at);
+        let waited_s = now.duration_since(since).abs().as_secs() as f64;
+        waited_s / f64::from(state.period_s(*every_s, *above)) + f64::from(self.is_due_at_once())
     }
 
     /// Whether a check is so late that the schedule's own queue and rests do not explain it.
