@@ -57,8 +57,15 @@ On real sockets at 400,000 hosts, within an incident's load, 18 of a volley's 20
 
 **So a volley misses the target of 1 in 10,000 wherever the fleet has such a store.** Its answers list those hosts as unheard, and none was wrong. Ten plain sweeps would send the same bytes.
 
-Only fewer bytes would help. A host needs a hash only to compare it, so eight bytes of each would do, and a volley would take two pages. That was not built.
-It needs an evaluator that knows a string by its start, and it makes equality probable where it is now certain. A witness would still need the whole text, since its seal covers that. A [list](lists.md) reaches hosts ahead of the question, and has none of these costs.
+Only fewer bytes would help. A host needs a hash only to compare it, so eight bytes of each would do, and a volley would take two pages. Three ways were worked out on paper, and none was built, since each gives up a promise or the gain.
+
+| Way | Bytes, of 6,700 | What it costs |
+|---|--:|---|
+| A host that holds a string with such a start asks for the whole text | 1,300 | Verdicts stay exact, but its relays see who asks, and can hide just those hosts before the receipts are in. |
+| It says "cannot tell" in its receipt, and is asked again | 1,300 | No leak, but every true match takes a further round, and thousands take a second sweep. Witnesses need the whole text too. |
+| Keyed fingerprints of 8 bytes stand for the hashes, and witnesses seal those | 2,100 | A dishonest querier could find a collision with one of a million hashes in the fleet in 2⁴⁴ tries, and so get true signatures on a false claim. At 12 bytes, half of the gain is gone. |
+
+A [list](lists.md) reaches hosts ahead of the question, and has none of these costs.
 
 ## Hundreds of queries
 

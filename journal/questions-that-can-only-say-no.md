@@ -59,6 +59,9 @@ The comparisons with the real dpkg and rpm allow `==` to fail only against the i
 |---|---|---|
 | A package in another case | It matches, as it already did on Windows, so that special case is gone | A second reading that fails: `!("OpenSSL" in packages)` would stay a wrong yes |
 | With an architecture | A second reading, which fails | A yes: the facts do not say which architecture is installed |
+| With an architecture, in a list of texts | The same. Each installed name is searched for as the start of entries, on a budget of its own | Trying each of 25 architectures: 50 searches a package |
+| With an architecture, in a list of packages | It matches, since an advisory repeats one flaw for each architecture | Cutting it off as the list is read: `lodash.any` is a library |
+| A pattern that fits only a source's name | The second reading adds the sources that fit it | Adding every source: `!(p in lists.allowed)` would fail on every host |
 | Another name of a system | The host that it may mean fails, by a table of 26 IDs and their full names, or by one slip of a letter | Refusing unknown IDs: tills run distributions of their makers' own. Comparing with `os.name` in a second reading: any text of the question, such as `"12"`, would be tried as the ID |
 | A code name | Every host whose version is a number fails | Looking in `os.name`: Ubuntu's has no code name |
 | A column | A row fails if it has one that is one slip away | Failing for any missing column: the manual tells analysts to guard keys with `has` |

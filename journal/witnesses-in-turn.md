@@ -45,6 +45,8 @@ One wrong guess: that counting a witness's whole lateness, and not only what exc
 
 A group is as large as its monitors' periods need, from 12 up to half of a sweep. It still goes first, and rests for as long as it took, so it takes half of one sweep in about seven. Putting monitors behind analysts was not built: those that overload refused would be recorded as checks that failed, and the same ones each time.
 
+Monitors with one period fall due together, so 500 of them are a backlog for two minutes in every three. It was worked off by the oldest check, which put a refused check, and any monitor with a short period, behind all of it. The order is now by how many of its own periods each has waited. Earliest deadline first would have let 500 new monitors hold up a frequent one for as long. Larger groups would shorten the backlog, but analysts' questions share their sweeps.
+
 New monitors conflicted because each replaced one row, which kept racing requests within the limit. Each now takes one of the first free numbered rows, as many as places are left. Rows that only count were tried on paper: a request with an old view can then take one more than the limit.
 
 ## What gathering broke
