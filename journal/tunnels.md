@@ -1,6 +1,6 @@
 # Hosts whose UDP goes nowhere
 
-Such a host opens a WebSocket to each querier, which carries the datagrams of [the path with no relay](direct-path.md). Every sweep asks all such hosts as it begins, outside that path's bound. So it does the hosts of a store with no relay.
+Such a host opens two WebSockets to each querier, which carry the datagrams of [the path with no relay](direct-path.md). Every sweep asks all such hosts as it begins, outside that path's bound. So it does the hosts of a store with no relay.
 
 ## The problem
 
@@ -24,7 +24,7 @@ Only the host can put itself in the set: a signed request opens the tunnel, a kn
 
 An agent opens them only if no querier answers its knocks either, and only a querier's reply to the latest knock closes them. Both are under a key that no relay has. If a relay's welcome could close them, relays could take away a host's only other path.
 
-Relays can still do it where a firewall admits them and blocks the queriers' UDP port, or by flooding a store's link. Those hosts are then heard, which is no gain for a relay. A querier takes 65,536 tunnels and refuses the rest, who are unheard. Such hosts stay on their tunnels until their agents restart, and no relay is named for it.
+Relays can still do it where a firewall admits them and blocks the queriers' UDP port, or by flooding a store's link. Those hosts are then heard, which is no gain for a relay. A querier takes the tunnels of 65,536 hosts, and refuses the rest, who are unheard. Such hosts stay on their tunnels until their agents restart, and no relay is named for it.
 
 ## The transport
 
@@ -36,18 +36,44 @@ Relays can still do it where a firewall admits them and blocks the queriers' UDP
 
 A tunnel is an address in IPv6's discard prefix. So lookups, hunts, farewells and saved paths needed no change.
 
-## Measured
+## Two machines with one key
 
-`scripts/tcp-only` put eight real agents behind nftables and tinyproxy 1.11, which lost a share of their TCP each way. These are single runs of debug builds on a busy machine. With so few hosts, one that is missed makes an answer `suspect`.
+A copy that reaches a querier's HTTPS port reports itself, or asks for leave. One that does not is found by [greetings](runs.md), and those crossed only relays. So a host on tunnels, or in a fleet with no relay, could say no while its copy matched.
 
-| Loss | Wait for a tunnel's receipt and witness | Verified, of 20 | With a querier killed, of 15 | Back on UDP after |
-|---|---|--:|--:|--:|
-| 20% | 1.4 s more than usual for the receipt | 6 | 14 | 10 s |
-| 20% | **Until the last moment** | 12 | 9 | 7 s |
-| 5% | **Until the last moment** | 20 | 15 | 11 s |
+| The copy | How it is found now |
+|---|---|
+| Reaches a querier by UDP, or by a tunnel | Queriers pass greetings on, as relays do. Every run greets them, since its twin may have no relay. |
+| Reaches only relays, and answers there | Its receipt came second, and was dropped. Now the sweeper looks at it, and its run becomes a stray. |
+| Has its original's memory, and so its run | Both check in when a querier says that the key has a new address, or a further tunnel. |
+| Reaches only relays, and keeps silent since it is on other hardware | **It is not found** while its original is on tunnels. That needs greetings between relays and queriers. Nor is such a copy whose agent is 0.2.1, which greets no querier. |
 
-**At 20% loss, tunnels miss far more than 1 host in 10,000.** The likely cause is that TCP doubles its pause at each loss, and all that follows waits. The longer wait is not shown to help: the two runs have 20 and 21 of 35 in all. It stays since nothing else can bring such a host. No verified answer had a wrong count.
-Linear timeouts for thin streams, or two tunnels that each carry every datagram, are the next things to try.
+A twin's silence ends the doubt only while the host can be greeted. We first meant to count any open path to a querier. But the twin may have been met through a relay, so that now counts only for a host on tunnels or with no relays.
+
+## A fleet with no relay has no keepsakes
+
+After a restore it waits for `tallyproof restore confirm`, as any fleet does whose [keepsakes](keepsakes.md) are lost. But after a restart of most queriers it vouched for its own disks, which was harmless while its answers were never verified. Disks that were rolled back would now have given a verified 0 for a later host that is off.
+
+So once such a fleet has a host, only an admin vouches. Tokens work meanwhile, and answers are not verified. **That costs a small team one command after each power cut of all its servers.** A relay on any other machine spares it that. A token that was revoked after the snapshot works again, as it did before.
+
+## Loss on TCP
+
+TCP doubles its pause at each loss, and all that follows waits. `scripts/tcp-only` put eight real agents behind nftables, which lost a share of their TCP each way and added no delay. The proxy was tinyproxy 1.11. With so few hosts, one missed receipt or witness makes an answer `suspect`.
+Each cell is the verified answers of one run of a debug build. A row's runs were side by side on three busy cores. `TCP_NODELAY` was on in all, and no verified answer had a wrong count.
+
+| Loss | Proxy | One tunnel | Linear timeouts | Two tunnels | **Both** |
+|---|---|--:|--:|--:|--:|
+| 20% | Beyond the loss | 45 of 60 | 50 of 60 | 59 of 60 | 60 of 60 |
+| 20% | None | 58 of 60 | 59 of 60 | 60 of 60 | 60 of 60 |
+| 20% | Beyond the loss | | | 200 of 200 | 200 of 200 |
+| 20% | In the store | | | 200 of 200 | 200 of 200 |
+| 30% | Beyond the loss | | | 107 of 200 | 110 of 200 |
+| 30% | In the store | | | 130 of 200 | 146 of 200 |
+
+The second tunnel is nearly all of the gain, and doubles the queriers' connections. Linear timeouts gain little, probably since a proxy's own TCP does not have them. Those 4,160 receipts at 20% cannot show that only 1 host in 10,000 is missed.
+
+An earlier try waited for a tunnel's receipt and witness until the last moment, in place of 1.4 s more than usual. With one tunnel, that verified 21 of 35 against 20, so it is not shown to help. It stays since nothing else can bring such a host.
+
+## At scale
 
 `tallyproof-lab simulate --profile uneven --rate 50`, seed 0, tests the sweep's rules and not TCP: there a tunnel loses and repeats datagrams as UDP does.
 
@@ -61,19 +87,17 @@ The share is of the stores. 400,000 was not run without tunnels, and 20 answers 
 
 ## Not tested
 
-- Queriers' memory and CPU with many tunnels. No run had more than eight. The limit of 65,536 is a guess, and at the 50 KiB that a connection can hold it is 3 GB.
-- The closing of a tunnel after 45 s of silence, after 10 s of stall, or on revocation, and the limit of 512 messages a second. A tunnel that is not read is tested only at its queue.
-- Hunts, groups, lookups, farewells and clones over tunnels. A question that is in flight while its querier is killed.
-- Windows, which was not compiled. `NO_PROXY` beyond its parsing.
+- Queriers' CPU with many tunnels, or a real link's delay together with its loss.
+- Hunts, groups, lookups and farewells over tunnels. A question that is in flight while its querier is killed. A copy of a host's memory on tunnels, beyond the querier's word to both.
+- Windows, which was only compiled, and has no linear timeouts. `NO_PROXY` beyond its parsing.
 
 ## Missing
 
-- Collectors spare no host a connection. They are asked through tunnels, but every host holds one to every querier.
-- `--tcp-only` on real sockets, and a model of TCP in the simulator.
-- Greetings cross only relays, so two machines that share a run do not find each other by tunnels, or in a fleet with no relay.
+- Collectors spare no host a connection. They are asked through tunnels, but every host holds two to every querier, each with a thread.
+- The lab's `--tcp-only` on real sockets, and a model of TCP in the simulator.
 - Tunnelled hosts check in as hosts with no relay do, every 30 s or more. They get content from neighbours and queriers only.
 - Tunnels' datagrams share the 4 MB that may wait from the path with no relay, so a flood of that path costs them too.
-- A metric for tunnels, `proxy` for relays, for first boot and for the Windows installer, and proxies that need TLS or more than a password.
+- `proxy` for relays, for first boot and for the Windows installer, and proxies that need TLS or more than a password.
 - A host that reaches some querier by UDP, but not the sweeper, opens no tunnel.
-- A fleet with no relay has no keepers for [keepsakes](keepsakes.md). Its setup is still `init` and then one command for each querier, and two for each host.
+- A small fleet's setup is still `init` and then one command for each querier, and two for each host.
 - An answer does not say that hosts were too old for its question, beyond what it said before.
