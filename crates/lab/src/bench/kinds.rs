@@ -46,18 +46,31 @@ impl fmt::Display for Figures {
     }
 }
 
-/// Each status with the start of its reason, commonest first. Reasons that differ only in their
-/// numbers count as one.
+/// Each status with the start of a reason, commonest first.
 pub(super) fn reasons_for_misses(outcomes: &[Outcome]) -> Vec<(String, usize)> {
+    count_alike(outcomes.iter().filter(|it| !it.is_hit()).map(|missed| {
+        format!(
+            "{}: {:.REASON_CHARS$}",
+            missed.status,
+            shape(missed.reason.as_deref().unwrap_or(""))
+        )
+    }))
+}
+
+/// One example of each kind of sentence, and how many there are of that kind, commonest first.
+pub(super) fn count_alike(sentences: impl Iterator<Item = String>) -> Vec<(String, usize)> {
     let mut counts = BTreeMap::new();
-    for missed in outcomes.iter().filter(|it| !it.is_hit()) {
-        let words = missed.reason.iter().flat_map(|it| it.split_whitespace());
-        let words =
-            words.map(|it| if it.contains(|c: char| c.is_ascii_digit()) { "N" } else { it });
-        let reason = Vec::from_iter(words).join(" ");
-        *counts.entry(format!("{}: {reason:.REASON_CHARS$}", missed.status)).or_default() += 1;
+    for sentence in sentences {
+        counts.entry(shape(&sentence)).or_insert((sentence, 0)).1 += 1;
     }
-    let mut counts = Vec::from_iter(counts);
+    let mut counts = Vec::from_iter(counts.into_values());
     counts.sort_by_key(|&(_, count)| Reverse(count));
     counts
+}
+
+/// Sentences that differ only in their numbers and host names have the same shape.
+fn shape(sentence: &str) -> String {
+    let words = sentence.split_whitespace();
+    let words = words.map(|it| if it.contains(|c: char| c.is_ascii_digit()) { "N" } else { it });
+    Vec::from_iter(words).join(" ")
 }

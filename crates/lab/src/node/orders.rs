@@ -90,6 +90,8 @@ pub enum Order {
     Facts(Vec<(AgentId, Entry)>),
     /// These agents can never link, so readiness counts them as linked.
     Excuse(Vec<AgentId>),
+    /// The absent hosts that have yet to link go down too.
+    LoseAbsentHosts,
     /// Resets the byte counts from which the busiest agent is found.
     ForgetBusiest,
 }

@@ -10,19 +10,21 @@ use tallyproof_api::outages::Outages;
 use tallyproof_ledger::Change;
 use tallyproof_querier::write_silences;
 
-use super::fleet::Fleet;
-use crate::{Ingredient, absence::unix_ms};
+use super::fleet::{Fleet, order_all};
+use crate::{Ingredient, absence::unix_ms, node::Order};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
 impl Fleet {
     /// Returns once every querier that replies has the absent hosts as away. Call it when the fleet
     /// is in force, since sweeps from before that would seem to have heard them.
-    pub fn start_absent_hosts_away(&self) -> Result<()> {
+    pub fn start_absent_hosts_away(&mut self) -> Result<()> {
         let uneven = self.plan.link_model.uneven;
         if !uneven.has(Ingredient::Absent) {
             return Ok(());
         }
+        // Where links lose in bursts, a fleet is ready while a few hosts have yet to link.
+        order_all(self.pool_processes(), &Order::LoseAbsentHosts)?;
         let silences = uneven.first_silences(&self.import.registry()?, unix_ms());
         let absent = silences.iter().count();
         let lacks_them = |querier| {
