@@ -241,6 +241,15 @@ impl std::ops::AddAssign for HostCounts {
     }
 }
 
+impl std::ops::SubAssign for HostCounts {
+    fn sub_assign(&mut self, other: Self) {
+        self.heard -= other.heard;
+        self.unheard -= other.unheard;
+        self.away -= other.away;
+        self.switched_off -= other.switched_off;
+    }
+}
+
 impl From<Settings> for Tolerance {
     fn from(settings: Settings) -> Self {
         let ppm = |share: f64| (share * 1e6).round() as u32;

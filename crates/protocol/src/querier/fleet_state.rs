@@ -10,6 +10,7 @@ use std::{
     time::Duration,
 };
 
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tallyproof_registry::{AgentId, Registry, RelayId, StoreId};
 use tallyproof_sketch::Proof;
@@ -85,7 +86,7 @@ pub struct FleetState {
     /// The first registry version in which each of those proofs was seen to hold. One names hosts and
     /// its relay by their IDs, which a restore can change.
     pub proven_since: BTreeMap<RelayId, u32>,
-    parts: HashMap<PartId, Learned>,
+    parts: FxHashMap<PartId, Learned>,
     /// What a part starts from.
     unknown: Learned,
     pub limits: Limits,
@@ -357,6 +358,6 @@ impl FleetState {
     }
 
     pub fn is_open(&self, route: &Route) -> bool {
-        route.iter().all(|it| !self.quarantined.contains_key(it))
+        self.quarantined.is_empty() || route.iter().all(|it| !self.quarantined.contains_key(it))
     }
 }

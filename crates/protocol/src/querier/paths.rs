@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tallyproof_registry::{AgentId, StoreId};
 
@@ -52,14 +53,14 @@ pub struct Paths {
     hosts: Vec<Option<Path>>,
     /// Where another querier reaches hosts that have yet to knock here, if not at the saved address. Either
     /// may be the right one: the host may have restarted, or its NAT may have a port for each querier.
-    second_guesses: HashMap<AgentId, Contact>,
+    second_guesses: FxHashMap<AgentId, Contact>,
     /// The hosts that are down, and some that no longer are, each with the last sweep that called it.
     down: BTreeMap<AgentId, Option<Time>>,
     first_knock_at: Option<Time>,
     /// See [`Querier::lose_paths`].
     were_lost: bool,
     /// How fast each store is asked.
-    pub budgets: HashMap<StoreId, Budget>,
+    pub budgets: FxHashMap<StoreId, Budget>,
     /// Makes this run's cookies its own.
     secret: u64,
     /// How often the contacts have changed.
@@ -119,7 +120,7 @@ impl Paths {
             down,
             first_knock_at: None,
             were_lost: false,
-            budgets: HashMap::new(),
+            budgets: FxHashMap::default(),
             secret,
             changes: 0,
         }
@@ -315,12 +316,6 @@ impl Topology {
         let (stamp, copies, request) = (Stamp::at(now), TUNING.copies, Request::Receipt);
         let ask = ToAgent::Ask { relay: DIRECT, sweep: sweep.id(), stamp, copies, request };
         out.write(at.address, copies, |to| key.write(to, Kind::ToAgent, agent.0, &ask, bytes));
-    }
-
-    /// The key of a member's direct paths. It is cheaper to derive than to keep.
-    pub fn direct_key(&self, agent: AgentId) -> Option<LinkKey> {
-        self.place(agent)?;
-        Some(LinkKey::direct(&self.registry.agent_secret(&self.key, agent)))
     }
 }
 

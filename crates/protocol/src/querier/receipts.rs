@@ -1,12 +1,13 @@
 //! The account of one sweep: who was heard, and what each said.
 
+mod findings;
+
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use tallyproof_registry::{AgentId, StoreId};
-use tallyproof_sketch::{
-    Fingerprint, HostCounts, HostSets, QueryMask, ReceiptKey, Verdict, Verdicts,
-};
+use tallyproof_sketch::{Fingerprint, HostCounts, HostSets, QueryMask, ReceiptKey, Verdict};
 
+use self::findings::Findings;
 use crate::{
     Time,
     querier::{Topology, topology::Place},
@@ -30,7 +31,7 @@ pub struct Receipts {
     /// That of this sweep.
     form: Form,
     /// The hosts that have given notice of being off, before the sweep or while unheard in it, by part.
-    pub noticed: Vec<Seats>,
+    noticed: Vec<Seats>,
     /// The hosts that were away, and those that were cut off, when the sweep began, indexed by part.
     away: Vec<Seats>,
     pub cut_off: Vec<Seats>,
@@ -40,8 +41,10 @@ pub struct Receipts {
     returned: Vec<Seats>,
     /// The hosts that one query did not wait for, indexed by part. See [`Self::excuse`].
     excused: Vec<Seats>,
-    /// By part, and then by query. Copies of the receipts share the parts that they leave unchanged.
-    findings: Vec<Arc<Vec<Findings>>>,
+    /// Of the whole fleet. [`Self::change`] keeps them current.
+    counts: HostCounts,
+    /// By part. Copies of the receipts share the parts that they leave unchanged.
+    findings: Vec<Arc<Findings>>,
     /// By part, then by seat, and then by grouped query. Empty if the sweep has none.
     fingerprints: Vec<Arc<Vec<Fingerprint>>>,
     /// How many each host has.
@@ -56,15 +59,6 @@ pub struct Receipts {
     other_runs: Arc<BTreeMap<AgentId, u32>>,
 }
 
-/// The hosts of one part that said anything but `NoMatch` to one query.
-#[derive(Clone, Copy, Default)]
-struct Findings {
-    matched: Seats,
-    failed: Seats,
-    /// Those of `failed` that lack a list.
-    lacking: Seats,
-}
-
 /// Receipts of one part that have been checked and decrypted.
 pub struct Opened {
     pub part: usize,
@@ -73,8 +67,7 @@ pub struct Opened {
     old: Seats,
     marked: u64,
     hosts: Vec<(u8, AgentId)>,
-    /// By query.
-    findings: Vec<Findings>,
+    findings: Findings,
     /// In the order of `hosts`, each of which has as many.
     fingerprints: Vec<Fingerprint>,
     other_runs: Vec<(AgentId, u32)>,
@@ -107,7 +100,8 @@ impl Opened {
         };
         receipts.iter().all(|it| words(it.2).contains(&it.2.fingerprints.len())).then_some(())?;
         let (mut fingerprints, mut old, mut marked) = (Vec::new(), Seats::default(), 0);
-        let (mut hosts, mut findings, mut other_runs) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut hosts, mut findings, mut other_runs) =
+            (Vec::with_capacity(receipts.len()), Findings::default(), Vec::new());
         for (seat, (agent, run, key), text) in
             receipts.into_iter().filter(|it| !heard.contains(it.0))
         {
@@ -127,7 +121,7 @@ impl Opened {
                 let doubted = |it| if it == Verdict::NoMatch { Verdict::Error } else { it };
                 verdicts = (0..queries).map(|query| doubted(verdicts.get(query))).collect();
             }
-            note(&mut findings, seat, verdicts);
+            findings.note(seat, verdicts);
             hosts.push((seat, agent));
             fingerprints.extend(&*key.mask(&sweep.digest, agent, &text.fingerprints));
             // An agent that is too old has sent none, and zeros say so. Further words are verdicts.
@@ -148,15 +142,12 @@ impl Opened {
 
     /// Turns the matches of hosts that have none of these seats into failures, and returns them.
     pub fn fail_matches_outside(&mut self, query: usize, allowed: Seats) -> Vec<AgentId> {
-        let Some(Findings { matched, failed, .. }) = self.findings.get_mut(query) else {
-            return Vec::new();
-        };
-        let outside = *matched - allowed;
+        let outside = self.matched(query) - allowed;
         if outside.is_empty() {
             return Vec::new();
         }
-        *matched -= outside;
-        *failed |= outside;
+        *self.findings.matched.of(query) -= outside;
+        *self.findings.failed.of(query) |= outside;
         self.hosts.iter().filter(|it| outside.contains(it.0)).map(|it| it.1).collect()
     }
 
@@ -166,7 +157,7 @@ impl Opened {
     }
 
     pub fn matched(&self, query: usize) -> Seats {
-        self.findings.get(query).map_or(Seats::default(), |it| it.matched)
+        self.findings.matched.get(query)
     }
 
     /// Each host, and whether it matches the query.
@@ -234,7 +225,8 @@ impl Receipts {
             let seats = topology.seats_of(agents.iter().copied());
             Vec::from_iter(seats.iter().zip(&returned).map(|(&seats, &back)| seats - back))
         });
-        Self {
+        let mut new = Self {
+            counts: HostCounts::default(),
             heard: nobody.clone(),
             bypassed: nobody.clone(),
             old: nobody.clone(),
@@ -254,7 +246,30 @@ impl Receipts {
             runs_of_backup: None,
             other_runs: Arc::default(),
             topology,
-        }
+        };
+        new.recount();
+        new
+    }
+
+    fn recount(&mut self) {
+        self.counts = self.counts_in(0..self.heard.len());
+    }
+
+    /// Makes a change to who is present in one part.
+    fn change(&mut self, part: usize, change: impl FnOnce(&mut Self)) {
+        self.counts -= self.counts_in(part..part + 1);
+        change(self);
+        self.counts += self.counts_in(part..part + 1);
+    }
+
+    pub fn take_notices(&mut self, part: usize, seats: Seats) {
+        self.change(part, |it| it.noticed[part] |= seats);
+    }
+
+    /// The hosts that were heard although they had given notice of being off.
+    pub fn back_on(&self) -> impl Iterator<Item = AgentId> {
+        let of = |part| self.topology.agents(part, self.noticed[part] & self.heard[part]);
+        (0..self.heard.len()).flat_map(of)
     }
 
     pub fn with_runs(self, with_leave: Arc<Vec<u32>>) -> Self {
@@ -294,14 +309,10 @@ impl Receipts {
     }
 
     pub fn insert(&mut self, new: &Opened) {
-        let findings = Arc::make_mut(&mut self.findings[new.part]);
-        findings.resize(findings.len().max(new.findings.len()), Findings::default());
-        for (known, new) in findings.iter_mut().zip(&new.findings) {
-            known.matched |= new.matched;
-            known.failed |= new.failed;
-            known.lacking |= new.lacking;
+        if !new.findings.is_empty() {
+            Arc::make_mut(&mut self.findings[new.part]).add(&new.findings);
         }
-        self.heard[new.part] |= new.seats;
+        self.change(new.part, |it| it.heard[new.part] |= new.seats);
         self.old[new.part] |= new.old;
         (self.marked, self.form) = (self.marked + new.marked, new.form);
         if let Some(&(last, _)) = new.hosts.last().filter(|_| new.grouped() > 0) {
@@ -369,24 +380,23 @@ impl Receipts {
     /// Makes these seats [`Presence::NotAsked`] where they would be unheard. Only for one query's
     /// own copy of the receipts.
     pub fn excuse(&mut self, part: usize, seats: Seats) {
-        self.excused[part] = seats;
+        self.change(part, |it| it.excused[part] = seats);
     }
 
     /// Forgets a host's receipt and its notice. Only for one query's own copy of the receipts.
     pub fn disregard(&mut self, agent: AgentId) {
         if let Some(Place { part, seat }) = self.topology.place(agent) {
-            let seat = Seats::from_iter([seat]);
-            self.heard[part as usize] -= seat;
-            self.noticed[part as usize] -= seat;
+            self.change(part as usize, |it| {
+                it.heard[part as usize] -= Seats::only(seat);
+                it.noticed[part as usize] -= Seats::only(seat);
+            });
         }
     }
 
     /// Turns a host's no into a failure. Only for one query's own copy of the receipts.
     pub fn fail(&mut self, agent: AgentId, query: usize) {
         if let Some(Place { part, seat }) = self.topology.place(agent) {
-            let findings = Arc::make_mut(&mut self.findings[part as usize]);
-            findings.resize(findings.len().max(query + 1), Findings::default());
-            findings[query].failed.insert(seat);
+            Arc::make_mut(&mut self.findings[part as usize]).failed.of(query).insert(seat);
         }
     }
 
@@ -397,6 +407,7 @@ impl Receipts {
             held.iter_mut().zip(kept).for_each(|(held, kept)| *held = *held & kept);
         }
         self.away.iter_mut().zip(&self.dormant).for_each(|(away, &dormant)| *away |= dormant);
+        self.recount();
     }
 
     /// A sweep treats these as [`Presence::Away`]. Every count leaves them out, as if they were no members.
@@ -439,26 +450,24 @@ impl Receipts {
     pub fn verdict(&self, agent: AgentId, query: usize) -> Option<Verdict> {
         let Place { part, seat } = self.topology.place(agent)?;
         self.heard[part as usize].contains(seat).then_some(())?;
-        let Some(it) = self.findings[part as usize].get(query) else {
-            return Some(Verdict::NoMatch);
-        };
+        let it = &*self.findings[part as usize];
         let all = [
             (&it.matched, Verdict::Match),
             (&it.lacking, Verdict::Lacking),
             (&it.failed, Verdict::Error),
         ];
-        Some(all.into_iter().find(|it| it.0.contains(seat)).map_or(Verdict::NoMatch, |it| it.1))
+        let said = all.into_iter().find(|it| it.0.get(query).contains(seat));
+        Some(said.map_or(Verdict::NoMatch, |it| it.1))
     }
 
     /// The seats of a part whose hosts have given this verdict. `Error` takes in `Lacking`.
     pub fn said(&self, part: usize, query: usize, verdict: Verdict) -> Seats {
-        let Findings { matched, failed, lacking } =
-            self.findings[part].get(query).copied().unwrap_or_default();
+        let Findings { matched, failed, lacking } = &*self.findings[part];
         match verdict {
-            Verdict::NoMatch => self.heard[part] - matched - failed,
-            Verdict::Match => self.heard[part] & matched,
-            Verdict::Error => self.heard[part] & failed,
-            Verdict::Lacking => self.heard[part] & lacking,
+            Verdict::NoMatch => self.heard[part] - matched.get(query) - failed.get(query),
+            Verdict::Match => self.heard[part] & matched.get(query),
+            Verdict::Error => self.heard[part] & failed.get(query),
+            Verdict::Lacking => self.heard[part] & lacking.get(query),
         }
     }
 
@@ -497,7 +506,8 @@ impl Receipts {
     }
 
     pub fn counts(&self) -> HostCounts {
-        self.counts_in(0..self.heard.len())
+        debug_assert_eq!(self.counts, self.counts_in(0..self.heard.len()));
+        self.counts
     }
 
     pub fn counts_in(&self, parts: Range<usize>) -> HostCounts {
@@ -526,21 +536,8 @@ impl Receipts {
     #[cfg(test)]
     pub fn hear(&mut self, agent: AgentId, verdict: Verdict) {
         let place = self.topology.place(agent).unwrap();
-        self.heard[place.part as usize].insert(place.seat);
+        self.change(place.part as usize, |it| it.heard[place.part as usize].insert(place.seat));
         let findings = Arc::make_mut(&mut self.findings[place.part as usize]);
-        note(findings, place.seat, [verdict].into_iter().collect());
-    }
-}
-
-fn note(findings: &mut Vec<Findings>, seat: u8, verdicts: Verdicts) {
-    for (query, verdict) in verdicts.findings() {
-        if findings.len() <= query {
-            findings.resize(query + 1, Findings::default());
-        }
-        let Findings { matched, failed, lacking } = &mut findings[query];
-        if verdict == Verdict::Lacking {
-            lacking.insert(seat);
-        }
-        if verdict == Verdict::Match { matched } else { failed }.insert(seat);
+        findings.note(place.seat, [verdict].into_iter().collect());
     }
 }

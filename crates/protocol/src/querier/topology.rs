@@ -28,6 +28,7 @@ pub struct Topology {
     by_name: OnceLock<Vec<(u64, AgentId)>>,
     /// By agent ID.
     places: Vec<Option<Place>>,
+    direct_keys: Vec<Option<LinkKey>>,
     /// From each earlier ID of a member that has been moved or renamed to the ID that it has now.
     pub(super) moved: HashMap<AgentId, AgentId>,
     /// By store ID. The routes that end at one relay are together.
@@ -66,10 +67,13 @@ impl Topology {
         seated.dedup_by_key(|&mut (place, _)| place);
 
         let entry = |agent: AgentId| &registry.agents[agent.index()];
-        let receipt_key = |agent| {
-            let known = earlier.and_then(|earlier| earlier.receipt_key_for(agent, &registry));
-            known.unwrap_or_else(|| ReceiptKey::new(&registry.agent_secret(fleet, agent)))
+        let keys = |agent| {
+            earlier.and_then(|earlier| earlier.keys_for(agent, &registry)).unwrap_or_else(|| {
+                let secret = registry.agent_secret(fleet, agent);
+                (ReceiptKey::new(&secret), LinkKey::direct(&secret))
+            })
         };
+        let mut direct_keys = vec![None; registry.agents.len()];
         let (mut parts, mut hosts) = (Vec::new(), Vec::with_capacity(seated.len()));
         let (mut places, mut positions) = (vec![None; registry.agents.len()], Vec::new());
         for of_part in seated.chunk_by(|a, b| a.0.0 == b.0.0) {
@@ -82,7 +86,9 @@ impl Topology {
             for (position, &((_, seat), agent)) in (0..=u8::MAX).zip(of_part) {
                 positions[usize::from(seat)] = position;
                 places[agent.index()] = Some(Place { part, seat });
-                hosts.push((agent, receipt_key(agent)));
+                let (receipt_key, direct_key) = keys(agent);
+                hosts.push((agent, receipt_key));
+                direct_keys[agent.index()] = Some(direct_key);
             }
         }
 
@@ -107,6 +113,7 @@ impl Topology {
             positions,
             by_name: OnceLock::new(),
             places,
+            direct_keys,
             moved,
             routes,
             relay_keys,
@@ -196,9 +203,15 @@ impl Topology {
         self.relay_keys.get(relay.index())?.as_ref()
     }
 
-    fn receipt_key_for(&self, agent: AgentId, newer: &Registry) -> Option<ReceiptKey> {
+    /// The key of a member's direct paths.
+    pub fn direct_key(&self, agent: AgentId) -> Option<LinkKey> {
+        *self.direct_keys.get(agent.index())?
+    }
+
+    fn keys_for(&self, agent: AgentId, newer: &Registry) -> Option<(ReceiptKey, LinkKey)> {
         let (_, key) = self.hosts[self.host_index(self.place(agent)?)];
-        (self.registry.agents[agent.index()].key == newer.agents[agent.index()].key).then_some(key)
+        let is_same = self.registry.agents[agent.index()].key == newer.agents[agent.index()].key;
+        is_same.then_some(key).zip(self.direct_key(agent))
     }
 }
 

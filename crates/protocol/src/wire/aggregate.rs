@@ -1,3 +1,4 @@
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyproof_sketch::{Ciphertext, Fingerprint, Fingerprints, Receipt};
 
@@ -46,7 +47,7 @@ pub struct Packed {
     /// How many bits each host's verdicts take in `bits`, which are filled lowest first. The runs follow
     /// them there, and so take no room if there are none. Or it is [`EXTENDED`].
     width: u8,
-    bits: Vec<u8>,
+    bits: Bytes,
     #[serde(with = "postcard::fixint::be")]
     tag: u64,
 }
@@ -185,7 +186,8 @@ impl From<Aggregate> for Packed {
         bits.extend(
             runs.iter().flat_map(|(seat, run)| [*seat].into_iter().chain(run.to_be_bytes())),
         );
-        Self { seats, width: if grouped.is_empty() { width as u8 } else { EXTENDED }, bits, tag }
+        let width = if grouped.is_empty() { width as u8 } else { EXTENDED };
+        Self { seats, width, bits: bits.into(), tag }
     }
 }
 

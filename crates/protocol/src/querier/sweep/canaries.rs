@@ -4,12 +4,10 @@
 //! there. So where one is missing, a neighbour that the relays have brought is asked as a *canary*.
 //! A far store has no time for one trip after another, so its canaries are asked before that too.
 
-use std::{
-    collections::{BTreeMap, HashSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use rand::{Rng, RngExt};
+use rustc_hash::FxHashSet;
 use tallyproof_registry::StoreId;
 
 use super::{Flow, Presence, Receipts, direct::TRIES};
@@ -18,7 +16,7 @@ use crate::{Outbox, Time, querier::paths::Paths, tuning::TUNING, wire::SignedSwe
 #[derive(Default)]
 pub struct Canaries {
     /// The stores from which any reply has come.
-    answered: HashSet<StoreId>,
+    answered: FxHashSet<StoreId>,
     /// The others that lack a host.
     owed: BTreeMap<StoreId, Owed>,
     has_begun: bool,

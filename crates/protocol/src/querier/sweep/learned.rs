@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tallyproof_registry::{AgentId, RelayId};
 
-use super::{Flow, OpenSweep, Presence, Receipts, survey::ROUTES_TO_RELAY};
+use super::{Flow, OpenSweep, survey::ROUTES_TO_RELAY};
 use crate::{
     querier::{
         blame::Crossings,
@@ -86,10 +86,6 @@ impl OpenSweep {
 
     /// The hosts that were heard although they had given notice of being off.
     pub fn back_on(&self) -> Vec<AgentId> {
-        let Receipts { topology, noticed, .. } = &*self.receipts;
-        let heard = |part| {
-            topology.agents(part, noticed[part] & self.receipts.seats(part, Presence::Heard))
-        };
-        (0..noticed.len()).flat_map(heard).collect()
+        self.receipts.back_on().collect()
     }
 }

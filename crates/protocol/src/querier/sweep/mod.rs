@@ -5,6 +5,7 @@
 //! in its scope is worth waiting for, and it has its witnesses.
 
 mod agenda;
+mod by_part;
 mod canaries;
 mod carriers;
 mod closing;
@@ -36,7 +37,7 @@ mod witness_orders;
 
 use std::{
     collections::{BTreeSet, HashSet},
-    sync::{Arc, OnceLock},
+    sync::Arc,
     time::Duration,
 };
 
@@ -135,7 +136,6 @@ pub struct OpenSweep {
     pub uncopied_since: Option<Time>,
     tick: Duration,
     tick_at: Time,
-    counts: OnceLock<HostCounts>,
     /// The open queries that wait for no more receipts.
     pressing: QueryMask,
     /// Whether the fleet's state has been told who was heard.
@@ -267,7 +267,6 @@ impl OpenSweep {
             uncopied_since: None,
             tick,
             tick_at: now,
-            counts: OnceLock::new(),
             pressing: QueryMask::default(),
             is_accounted: false,
             company: 0,
@@ -310,7 +309,6 @@ impl OpenSweep {
         let is_new = now - self.started_at < 2 * self.tick;
         self.orders.send(&self.signed, is_new, &self.receipts.topology, out);
         self.tick_at = now + self.tick;
-        self.counts.take();
     }
 
     /// Works out how the flows stand all together, and which of them are still waited for.
@@ -441,7 +439,7 @@ impl OpenSweep {
         for (part, seats) in noticed.into_iter().enumerate() {
             let new = seats & self.receipts.seats(part, Presence::Unheard);
             if !new.is_empty() {
-                Arc::make_mut(&mut self.receipts).noticed[part] |= new;
+                Arc::make_mut(&mut self.receipts).take_notices(part, new);
                 self.flows[part].excuse(new);
             }
         }
@@ -451,9 +449,8 @@ impl OpenSweep {
         self.queries.iter().all(|it| it.is_answered)
     }
 
-    /// As of the end of the last tick, or later.
     pub fn counts(&self) -> HostCounts {
-        *self.counts.get_or_init(|| self.receipts.counts())
+        self.receipts.counts()
     }
 
     /// Whether it lacks more hosts than an answer may.

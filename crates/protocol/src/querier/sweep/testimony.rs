@@ -10,6 +10,8 @@ use crate::{Time, querier::blame::CHECKED_HOSTS, timing::Retry, wire::Seats};
 pub struct Testimony {
     /// By seat, a bit for each query in which the host has yet to testify.
     pub owed: BTreeMap<u8, QueryMask>,
+    /// The keys of `owed`, which every review reads.
+    seats: Seats,
     /// Since when it has owed any.
     pub owing_since: Time,
     /// Whether some of them are in no order yet, and since when.
@@ -41,6 +43,7 @@ impl Testimony {
             self.new_since = now;
         }
         self.owed.entry(seat).or_default().insert(query as u8);
+        self.seats.insert(seat);
         (self.requested_at, self.has_new) = (now, true);
     }
 
@@ -58,6 +61,7 @@ impl Testimony {
         queries.remove(query as u8);
         if queries.is_empty() {
             self.owed.remove(&seat);
+            self.seats -= Seats::only(seat);
         }
     }
 
@@ -71,6 +75,6 @@ impl Testimony {
     }
 
     pub fn seats(&self) -> Seats {
-        self.owed.keys().copied().collect()
+        self.seats
     }
 }
