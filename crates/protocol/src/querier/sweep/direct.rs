@@ -4,18 +4,14 @@
 //! a fallback with a bound: it asks no more hosts at a time than may be unheard in a verified answer. So
 //! relays that hide few hosts fail, and relays that hide many are flagged.
 
-use std::{
-    collections::{BTreeMap, HashSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use rand::{Rng, seq::SliceRandom};
 use tallyproof_registry::AgentId;
 use tallyproof_sketch::{DirectPath, Sketch, Witness};
 
 use super::{
-    Flow, OpenQuery, OpenSweep, Opened, Presence, Receipts, canaries::Canaries,
+    Flow, OpenQuery, OpenSweep, Opened, Presence, Receipts, by_part::ByPart, canaries::Canaries,
     replies::TEACHES_FOR,
 };
 use crate::{
@@ -56,7 +52,7 @@ pub struct Direct {
     latest_at: Time,
     /// By part, its unheard hosts that have a path, once that has been looked up.
     reachable: Vec<Option<Seats>>,
-    asked: BTreeMap<usize, Asked>,
+    asked: ByPart<Asked>,
     /// What answers wait for here, as of the last tick.
     waits: Vec<Wait>,
     /// How many hosts of each part the bound has left unasked.
@@ -117,7 +113,7 @@ impl Direct {
             more_witnesses: [0; 2],
             latest_at: all_started_at + AT_THE_LATEST,
             reachable: vec![None; parts],
-            asked: BTreeMap::new(),
+            asked: ByPart::new(parts),
             waits: Vec::new(),
             left_out: Vec::new(),
             canaries: Canaries::default(),
@@ -140,7 +136,7 @@ impl Direct {
     /// Goes on as if this time, in which the querier was frozen and asked nobody, had not passed.
     pub fn skip(&mut self, gap: Duration) {
         self.latest_at = self.latest_at + gap;
-        for asked in self.asked.values_mut() {
+        for (_, asked) in self.asked.iter_mut() {
             (asked.asked_at, asked.heard_at) = (asked.asked_at + gap, asked.heard_at + gap);
         }
         self.canaries.skip(gap);
@@ -159,7 +155,7 @@ impl Direct {
     }
 
     fn heard(&self, receipts: &Receipts) -> u32 {
-        self.asked.keys().map(|&part| receipts.bypassed[part].len() as u32).sum()
+        self.asked.parts().map(|part| receipts.bypassed[part].len() as u32).sum()
     }
 
     fn left_out(&self, query: &OpenQuery) -> u32 {
@@ -172,7 +168,7 @@ impl Direct {
         topology: &Topology,
         paths: &Paths,
     ) -> &mut Asked {
-        self.asked.entry(part).or_insert_with(|| Asked {
+        self.asked.get_or_insert_with(part, || Asked {
             links: Part::default(),
             receipts: Chore::default(),
             witnesses: Chore::default(),
@@ -224,6 +220,10 @@ impl Asked {
 }
 
 impl Chore {
+    fn is_due(&self, now: Time) -> bool {
+        self.order_at <= now || self.job.as_ref().and_then(Job::wake_at).is_some_and(|at| at <= now)
+    }
+
     /// Gives the job its work anew at each pause, as orders would, and lets it ask.
     pub fn run(&mut self, task: impl FnOnce(u8) -> Task, cx: &mut Context<'_>, out: &mut Outbox) {
         if self.order_at <= cx.now {
@@ -262,7 +262,7 @@ impl OpenSweep {
         let lacking = asked.iter().filter(|it| !it.1.receipts.seats.is_empty());
         let is_far =
             |it: usize| self.flows[it].outlook.trip > self.median_trip + TUNING.short_patience;
-        canaries.want(lacking.map(|it| *it.0), (receipts, is_far), paths);
+        canaries.want(lacking.map(|it| it.0), (receipts, is_far), paths);
         let sweep = (&self.signed, receipts, &self.flows[..]);
         let owed = canaries.send(now, sweep, (paths, round_trip), rng, out);
         waits.extend(owed.into_iter().map(|(part, until)| Wait {
@@ -270,7 +270,7 @@ impl OpenSweep {
             tried_at: Time::default(),
             until,
         }));
-        for (&part, asked) in asked {
+        for (part, asked) in asked.iter_mut() {
             let id = topology.parts[part].id;
             let method = match asked.method {
                 Method::OverLan if !asked.has_collectors => Method::Folded,
@@ -281,6 +281,13 @@ impl OpenSweep {
             let (tried_at, until) = (asked.tried_at(), asked.waits_until());
             asked.has_had_its_tries = tried_at <= now;
             waits.extend((!expected.is_empty()).then_some(Wait { part, tried_at, until }));
+            let testimony = &self.flows[part].testimony;
+            let owing = testimony.seats() & asked.witnesses.seats;
+            let asks_receipts = !expected.is_empty() && asked.receipts.is_due(now);
+            let asks_witnesses = !owing.is_empty() && asked.witnesses.is_due(now);
+            if !asks_receipts && !asks_witnesses {
+                continue;
+            }
             let budget = paths.budgets.entry(id.store).or_default();
             let cx = &mut context(now, &self.signed, &mut asked.links, budget);
             let task = |round, work| Task {
@@ -291,18 +298,12 @@ impl OpenSweep {
                 last_copies: 1,
                 work,
             };
-            if !expected.is_empty() {
+            if asks_receipts {
                 let work = Work::Receipts { expected, absent: Seats::default(), method };
                 asked.receipts.run(|round| task(round, work), cx, out);
             }
-            let seats = asked.witnesses.seats;
-            let mut owed = self.flows[part]
-                .testimony
-                .owed
-                .iter()
-                .filter(|it| seats.contains(*it.0))
-                .peekable();
-            if owed.peek().is_some() {
+            if asks_witnesses {
+                let owed = testimony.owed.iter().filter(|it| owing.contains(*it.0));
                 let requests = owed.map(|(&seat, &it)| {
                     (seat, receipts.witness_request(&self.signed, (part, seat), it))
                 });
@@ -347,20 +348,22 @@ impl OpenSweep {
         direct.left_out.clear();
         for (part, flow) in self.flows.iter().enumerate() {
             let unheard = receipts.seats(part, Presence::Unheard);
-            let asked = direct.asked.get(&part).map(|it| it.receipts.seats).unwrap_or_default();
+            let asked = direct.asked.get(part).map(|it| it.receipts.seats).unwrap_or_default();
             in_use += (asked & (unheard | receipts.bypassed[part])).len();
             if (unheard - asked).is_empty() {
                 continue;
             }
-            let is_pressed = only_just_fits(TUNING.longest_trip)
-                && flow.due_at() <= now
-                && only_just_fits(round_trip((part, flow), topology, paths));
+            let is_pressed = || {
+                only_just_fits(TUNING.longest_trip)
+                    && flow.due_at() <= now
+                    && only_just_fits(round_trip((part, flow), topology, paths))
+            };
             // While its relays are still bringing many, asking for those again would only fill a narrow link.
             let is_streaming = (unheard & flow.expected).len() > TUNING.few_hosts
                 && now < flow.news_at + flow.outlook.trip;
             let is_needed = is_final && !is_streaming
-                || is_pressed
-                || self.awaited.binary_search(&part).is_err();
+                || self.awaited.binary_search(&part).is_err()
+                || is_pressed();
             // Many hosts cost more to ask for again, so they wait for the other relays.
             let is_quiet = match flow.expected.len() > MANY {
                 _ if flow.expected.is_empty() => flow.is_overdue(now),
@@ -454,7 +457,7 @@ impl OpenSweep {
         for (part, flow) in
             self.flows.iter().enumerate().filter(|it| !it.1.testimony.owed.is_empty())
         {
-            let asked = direct.asked.get(&part).map(|it| it.witnesses.seats).unwrap_or_default();
+            let asked = direct.asked.get(part).map(|it| it.witnesses.seats).unwrap_or_default();
             let overdue_at =
                 flow.testimony.requested_at + flow.outlook.trip + TUNING.short_patience;
             let is_overdue = !is_lagging && (flow.outlook.is_far || overdue_at <= now);
@@ -502,7 +505,7 @@ impl OpenSweep {
             paths.budgets.entry(id.store).or_default().take_echo(now, (id, seat), echo);
         }
         let was_asked =
-            self.direct.asked.get(&part).is_some_and(|it| it.receipts.seats.contains(seat));
+            self.direct.asked.get(part).is_some_and(|it| it.receipts.seats.contains(seat));
         match *reply {
             FromAgent::Text { .. } => {
                 return self.take_direct_text(now, (part, seat), reply, paths);
@@ -512,12 +515,12 @@ impl OpenSweep {
                 (self.receipts.presence(agent) == Some(Presence::Unheard)).then_some(())?;
                 self.direct.part((part, &self.flows[part]), &topology, paths);
                 self.take_direct_receipts(now, part, &Aggregate::single(seat, receipt), fleet)?;
-                self.direct.asked.get_mut(&part)?.receipts.seats.insert(seat);
+                self.direct.asked.get_mut(part)?.receipts.seats.insert(seat);
                 return Some(());
             }
             _ => {}
         }
-        let asked = self.direct.asked.get_mut(&part)?;
+        let asked = self.direct.asked.get_mut(part)?;
         let is_witness = matches!(reply, FromAgent::Witness { .. });
         let chore = if is_witness { &mut asked.witnesses } else { &mut asked.receipts };
         chore.seats.contains(seat).then_some(())?;
@@ -561,7 +564,7 @@ impl OpenSweep {
         fleet: &mut FleetState,
     ) -> Option<()> {
         let (asked, heard) =
-            (self.direct.asked.get_mut(&part)?, self.receipts.seats(part, Presence::Heard));
+            (self.direct.asked.get_mut(part)?, self.receipts.seats(part, Presence::Heard));
         (!(aggregate.seats() - heard).is_empty()).then_some(())?;
         let Some(mut new) = Opened::new(&self.receipts, &self.signed, (part, heard), aggregate)
         else {
@@ -630,7 +633,7 @@ impl OpenSweep {
     /// Tells the paths who was down. Returns the hosts that only this path has brought.
     pub fn end_direct(&self, now: Time, paths: &mut Paths) -> Vec<AgentId> {
         let (receipts, topology) = (&self.receipts, &self.receipts.topology);
-        for (&part, asked) in &self.direct.asked {
+        for (part, asked) in self.direct.asked.iter() {
             let is_blocked = self.direct.canaries.were_lost(topology.parts[part].id.store);
             for agent in topology.agents(part, asked.receipts.seats) {
                 let was_heard = receipts.presence(agent) == Some(Presence::Heard);
@@ -641,8 +644,8 @@ impl OpenSweep {
         }
         self.direct
             .asked
-            .keys()
-            .flat_map(|&part| topology.agents(part, receipts.bypassed[part]))
+            .parts()
+            .flat_map(|part| topology.agents(part, receipts.bypassed[part]))
             .collect()
     }
 }
