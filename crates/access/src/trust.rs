@@ -15,6 +15,7 @@ use tallyproof_serving::blocking::run_blocking;
 use tallyproof_serving::config::QuerierConfig;
 use tallyproof_serving::deadlines::ledger_deadline;
 use tallyproof_serving::refusal::Refusal;
+use tallyproof_serving::supervisor::Supervisor;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout, timeout_at};
 
@@ -47,14 +48,14 @@ pub enum Grounds {
 
 impl Trust {
     /// A querier serves nothing until it has all that was committed before it started.
-    pub fn start(ledger: Ledger, config: &QuerierConfig) -> Arc<Self> {
+    pub fn start(tasks: &Supervisor, ledger: Ledger, config: &QuerierConfig) -> Arc<Self> {
         let trust = Arc::new(Self {
             word_file: config.data_dir.join(WORD_FILE),
             synced: watch::Sender::new(Instant::now()),
             is_wanted: Notify::new(),
         });
-        tokio::spawn(trust.clone().sync(ledger));
-        tokio::spawn(trust.clone().end_words());
+        tasks.spawn(trust.clone().sync(ledger));
+        tasks.spawn(trust.clone().end_words());
         trust
     }
 

@@ -33,6 +33,7 @@ pub mod signed_request;
 pub mod stream;
 pub mod tls;
 pub mod token;
+mod tone;
 pub mod why;
 
 /// The header on the reply to a GET that may be out of date, most often because the querier could

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tallyproof_sketch::Status;
 use utoipa::ToSchema;
 
-use crate::explain::Tone;
+use crate::tone::Tone;
 
 /// A field that is left out takes its default, except for `secret` and `headers`.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -18,10 +18,8 @@ const LEARN_EVERY: Duration = Duration::from_millis(500);
 /// It looks through this many of the latest, and through more until it meets one that it has read.
 const ANSWERS_AT_ONCE: [usize; 3] = [8, 64, 1000];
 
-/// Has the sweeper watch the fleet, and the others learn from its saved answers and their late
-/// records.
+/// Has the sweeper watch the fleet, and the others learn from its saved answers.
 pub async fn follow(ledger: Ledger, fleet: Arc<Fleet>, overlay: Arc<Overlay>) {
-    tokio::spawn(super::late::rows::follow(ledger.clone(), fleet.clone(), overlay.clone()));
     fleet.settled().await;
     let (mut sweepers, mut newest, mut was_sweeper) = (overlay.role.watch(), None, false);
     loop {

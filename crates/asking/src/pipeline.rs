@@ -18,6 +18,7 @@ use tallyproof_protocol::wire::Sweep;
 use tallyproof_published::indicators;
 use tallyproof_published::lists::Pinned;
 use tallyproof_question::{MAX_EXPRESSION_BYTES, Question, lint};
+use tallyproof_serving::deadlines::REPLY_WITHIN;
 use tallyproof_serving::metrics::Metrics;
 use tallyproof_serving::refusal::{Ground, Refusal};
 use tallyproof_sketch::{Answer, Doubt, Status};
@@ -58,6 +59,14 @@ pub struct Request {
     pub watched: Option<WatchId>,
     pub received: Instant,
     pub deadline: Instant,
+}
+
+impl Request {
+    /// With no key and nobody watching, and the usual time.
+    pub fn plain(prompt: Prompt, asker: String, received: Instant) -> Self {
+        let (idempotency_key, watched, deadline) = (None, None, received + REPLY_WITHIN);
+        Self { prompt, asker, idempotency_key, only_if_saved: false, watched, received, deadline }
+    }
 }
 
 pub struct IdempotencyKey {

@@ -1,7 +1,6 @@
 //! The leader's work for hunts: it says whom to ask, summons those that it cannot reach, closes the
 //! hunts that are done, and deletes those that have expired.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -19,11 +18,11 @@ use tallyproof_overlay::Overlay;
 use tallyproof_protocol::{PathState, Prompt, Querier, Topology};
 use tallyproof_registry::{AgentId, QuerierId};
 use tallyproof_serving::blocking::run_blocking;
-use tallyproof_serving::deadlines::{REPLY_WITHIN, ledger_deadline};
+use tallyproof_serving::deadlines::ledger_deadline;
 use tallyproof_serving::refusal::Refusal;
+use tallyproof_serving::supervisor::{Supervisor, each_term};
 use tallyproof_tables as tables;
 use tokio::sync::oneshot;
-use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use super::asking::{Asking, Work};
@@ -71,7 +70,8 @@ struct Reign {
     awaited: Option<Arc<Hosts>>,
     summoned: Option<(Instant, Hosts)>,
     expired_at: Option<Instant>,
-    telling: HashMap<HuntId, JoinHandle<()>>,
+    /// Those that call each hunt's webhook.
+    tasks: Supervisor,
 }
 
 /// The pending hosts that are neither switched off nor away.
@@ -85,21 +85,20 @@ struct Running {
 
 impl Lead {
     pub async fn run(self) {
-        let Shelf { ledger, fleet, .. } = &*self.shelf;
-        fleet.settled().await;
-        let (mut hunts, mut leaders) = (ledger.watch(tables::HUNTS), ledger.watch_leader());
-        let (mut saves, mut reign) = (self.shelf.watch_saves(), None);
+        self.shelf.fleet.settled().await;
+        each_term(&self.shelf.ledger, |tasks| self.lead(Reign { tasks, ..Reign::default() })).await;
+    }
+
+    async fn lead(&self, mut reign: Reign) {
+        let (mut hunts, mut saves) =
+            (self.shelf.ledger.watch(tables::HUNTS), self.shelf.watch_saves());
         loop {
-            reign.take_if(|_| !ledger.is_leader());
-            if ledger.is_leader()
-                && let Err(refusal) = self.review(reign.get_or_insert_default()).await
-            {
+            if let Err(refusal) = self.review(&mut reign).await {
                 tracing::debug!(refusal.reason, "cannot review the hunts");
             }
             sleep(REVIEWS_APART).await;
             tokio::select! {
                 _ = hunts.changed() => {}
-                _ = leaders.changed() => {}
                 _ = saves.changed() => {}
                 () = sleep(REVIEW_EVERY) => {}
             }
@@ -219,15 +218,8 @@ impl Lead {
         reign.called_all_at = reign.called_all_at.or(summons.calls_all().then(Instant::now));
         let (pipeline, received) = (Arc::clone(&self.pipeline), Instant::now());
         reign.summoned = Some((received, wanted));
-        let request = Request {
-            prompt: Prompt::with_errand("false", summons.errand()),
-            asker: "querier:hunts".into(),
-            idempotency_key: None,
-            only_if_saved: false,
-            watched: None,
-            received,
-            deadline: received + REPLY_WITHIN,
-        };
+        let prompt = Prompt::with_errand("false", summons.errand());
+        let request = Request::plain(prompt, "querier:hunts".into(), received);
         tokio::spawn(async move { pipeline.collect(&request).await.map(drop) });
         named
     }
@@ -244,12 +236,11 @@ impl Lead {
             let change = Definition { final_counts, ..hunt.clone() }.write(Change::new());
             ledger.change(change, ledger_deadline()).await?;
         }
-        reign.telling.retain(|_, task| !task.is_finished());
         for hunt in
             all.iter().filter(|it| it.webhook.is_some() && closed_for_s(it) < Some(TELL_FOR_S))
         {
             let tell = || webhook::tell(self.shelf.clone(), self.webhooks.clone(), hunt.clone());
-            reign.telling.entry(hunt.id()).or_insert_with(|| tokio::spawn(tell()));
+            reign.tasks.spawn_once(&hunt.id().to_string(), tell);
         }
         if reign.expired_at.is_some_and(|it| it.elapsed() < EXPIRE_EVERY) {
             return Ok(());
@@ -278,12 +269,6 @@ impl Lead {
             stored::clear_away(ledger, &row.key).await?;
         }
         Ok(())
-    }
-}
-
-impl Drop for Reign {
-    fn drop(&mut self) {
-        self.telling.values().for_each(JoinHandle::abort);
     }
 }
 

@@ -18,6 +18,7 @@ use tallyproof_serving::blocking::run_blocking;
 use tallyproof_serving::deadlines::ledger_deadline;
 use tallyproof_serving::freshness;
 use tallyproof_serving::refusal::Refusal;
+use tallyproof_serving::supervisor::Supervisor;
 use tallyproof_tables as tables;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
@@ -128,7 +129,10 @@ impl Loaded {
 }
 
 impl Shelf {
-    pub fn start(standing: &tallyproof_asking::standing::Standing) -> Arc<Self> {
+    pub fn start(
+        tasks: &Supervisor,
+        standing: &tallyproof_asking::standing::Standing,
+    ) -> Arc<Self> {
         let (doubted, loaded, definitions, unsaved, saved) = Default::default();
         let shelf = Arc::new(Self {
             ledger: standing.ledger.clone(),
@@ -142,7 +146,7 @@ impl Shelf {
             unsaved,
             saved,
         });
-        tokio::spawn(Arc::clone(&shelf).keep_saving());
+        tasks.spawn(Arc::clone(&shelf).keep_saving());
         shelf
     }
 

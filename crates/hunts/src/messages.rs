@@ -4,7 +4,7 @@ use miniz_oxide::{deflate::compress_to_vec, inflate::decompress_to_vec_with_limi
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tallyproof_registry::Signature;
 
-use crate::terms::{HuntId, MAX_FACTS_BYTES};
+use crate::terms::{HuntId, MAX_FACTS_BYTES, Tags, Terms};
 use crate::value::{Sent, Short};
 
 /// What a datagram has room for, of a request's asks and of a reply.
@@ -125,6 +125,13 @@ impl Reply {
 
     pub fn unpack(bytes: &[u8]) -> Option<Self> {
         unpack(bytes)
+    }
+}
+
+impl Terms {
+    /// As hosts are sent them. `None` if they do not fit a datagram.
+    pub fn pack(&self, tags: &Tags) -> Option<Vec<u8>> {
+        Some(pack(&(self, tags))).filter(|it| it.len() <= ASKS_BYTES)
     }
 }
 

@@ -6,8 +6,6 @@ use tallyproof_protocol::wire::Definitions;
 use tallyproof_registry::{AgentId, Bytes};
 use tallyproof_sketch::ListVersion;
 
-use crate::messages::{self, ASKS_BYTES};
-
 /// The `select` whose value is an object of all of a host's facts.
 pub const ALL_FACTS: &str = "*";
 pub const MAX_VALUE_BYTES: usize = 64 << 10;
@@ -55,11 +53,6 @@ impl Terms {
     pub fn signed_bytes(&self, agent: AgentId, value: &str) -> Vec<u8> {
         let (agent, value) = (agent.0.to_be_bytes(), Sha256::digest(value));
         [b"tallyproof hunt match v1".as_slice(), &self.digest(), &agent, &value].concat()
-    }
-
-    /// As hosts are sent them. `None` if they do not fit a datagram.
-    pub fn pack(&self, tags: &Tags) -> Option<Vec<u8>> {
-        Some(messages::pack(&(self, tags))).filter(|it| it.len() <= ASKS_BYTES)
     }
 
     pub fn tags(&self, definitions: &Definitions) -> Tags {

@@ -5,7 +5,7 @@ use miniz_oxide::{deflate::compress_to_vec, inflate::decompress_to_vec_with_limi
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::paths;
+use crate::{paths, start_of};
 
 pub const MAX_DEFINITION_BYTES: usize = 256 << 10;
 /// Each indicator costs every host one walk over its files in every scan interval.
@@ -87,10 +87,6 @@ impl Definition {
     pub fn digest(&self) -> String {
         blake3::hash(&postcard::to_stdvec(self).expect("text always encodes")).to_string()
     }
-}
-
-pub(crate) fn start_of(text: &str) -> &str {
-    &text[..text.floor_char_boundary(100)]
 }
 
 #[cfg(test)]

@@ -24,3 +24,8 @@ pub use tallyproof_indicator_types::{Finding, Match};
 fn regex(pattern: &str) -> regex::Regex {
     regex::Regex::new(pattern).expect("the pattern is a constant")
 }
+
+/// As much of it as an error quotes.
+fn start_of(text: &str) -> &str {
+    &text[..text.floor_char_boundary(100)]
+}

@@ -8,8 +8,7 @@ use anyhow::{Result, bail, ensure};
 use glob::{MatchOptions, Pattern};
 use regex::{Captures, Regex};
 
-use crate::indicator::start_of;
-use crate::{platform, regex};
+use crate::{platform, regex, start_of};
 
 /// Stands for any number of directories, or none.
 const ANY_DEPTH: &str = "**";

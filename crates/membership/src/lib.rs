@@ -18,6 +18,7 @@ pub mod opening;
 pub mod outsiders;
 pub mod presence;
 pub mod quarantine;
+pub mod recovery;
 pub mod registry;
 pub mod relay_addresses;
 pub mod relay_paths;

@@ -13,6 +13,7 @@ use tallyproof_registry::{AgentEntry, AgentId, Edit, PublicKey, Registry};
 use tallyproof_serving::blocking::run_blocking;
 use tallyproof_serving::deadlines::ledger_deadline;
 use tallyproof_serving::refusal::Refusal;
+use tallyproof_serving::supervisor::Supervisor;
 use tallyproof_sketch::{Answer, Doubt, NO_HOST_IN_SCOPE, Warning};
 use tallyproof_tables::{
     self as tables, BARS, PENDING, RESTORES, TURNED_AWAY, TURNED_AWAY_UNLISTED, once,
@@ -72,10 +73,15 @@ struct Sources {
 }
 
 impl Outsiders {
-    pub fn start(ledger: Ledger, fleet: Arc<Fleet>, expired: Arc<Expired>) -> Arc<Self> {
+    pub fn start(
+        tasks: &Supervisor,
+        ledger: Ledger,
+        fleet: Arc<Fleet>,
+        expired: Arc<Expired>,
+    ) -> Arc<Self> {
         let outsiders = Arc::new(Self { ledger, fleet, expired, known: watch::Sender::new(None) });
         let shared = outsiders.clone();
-        tokio::spawn(async move {
+        tasks.spawn(async move {
             shared.fleet.settled().await;
             loop {
                 shared.refresh().await.ok();

@@ -13,6 +13,7 @@ use tallyproof_ledger::{Change, Ledger, Scan};
 use tallyproof_registry::{Edit, PublicKey, RelayEntry};
 use tallyproof_serving::blocking::run_blocking;
 use tallyproof_serving::refusal::{Ground, Refusal};
+use tallyproof_serving::supervisor::each_term;
 use tallyproof_tables::{self as tables, DNS_NAMES, RELAY_MOVES};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -93,11 +94,14 @@ impl DnsNames {
 
 pub async fn follow(ledger: Ledger, fleet: Arc<Fleet>, edits: Arc<Edits>) {
     fleet.settled().await;
+    each_term(&ledger, |_| lead(&ledger, &fleet, &edits)).await;
+}
+
+async fn lead(ledger: &Ledger, fleet: &Fleet, edits: &Arc<Edits>) {
     let mut lookups = JoinSet::new();
     loop {
         sleep(LOOK_EVERY).await;
-        let names = ledger.is_leader().then(|| DnsNames::read(&ledger));
-        let Some(Ok(names)) = names else { continue };
+        let Ok(names) = DnsNames::read(ledger) else { continue };
         let named = |(_, relay): (_, &RelayEntry)| Some((relay.clone(), names.of(relay)?));
         let relays: Vec<_> = fleet.registry().serving().filter_map(named).collect();
         for (relay, name) in relays {

@@ -4,7 +4,6 @@
 //! repeats the call under the same ID. Each monitor has a task of its own, so a dead webhook holds
 //! up no other.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,8 +14,8 @@ use tallyproof_membership::registry::Fleet;
 use tallyproof_membership::restore::gate::Gate;
 use tallyproof_serving::deadlines::ledger_deadline;
 use tallyproof_serving::refusal::Refusal;
+use tallyproof_serving::supervisor::Supervisor;
 use tallyproof_tables as tables;
-use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use super::stored::{DEFINITIONS, EVENTS, OUTBOX, read, rows_of};
@@ -39,15 +38,14 @@ pub(super) enum Attempt {
 pub async fn run(ledger: Ledger, fleet: Arc<Fleet>, webhooks: Arc<Webhooks>) {
     fleet.settled().await;
     let mut outbox = ledger.watch(OUTBOX);
-    let mut tasks: HashMap<String, JoinHandle<()>> = HashMap::new();
+    // These outlive a term by one attempt, so that a call which was made is recorded and not repeated.
+    let tasks = Supervisor::default();
     loop {
         outbox.mark_unchanged();
-        tasks.retain(|_, task| !task.is_finished());
         if ledger.is_leader() {
             for row in ledger.scan(OUTBOX, Scan::default()).unwrap_or_default() {
                 let name = row.key.split('/').next().unwrap_or_default();
-                let start = || tokio::spawn(drain(ledger.clone(), webhooks.clone(), name.into()));
-                tasks.entry(name.into()).or_insert_with(start);
+                tasks.spawn_once(name, || drain(ledger.clone(), webhooks.clone(), name.into()));
             }
         }
         timeout(FIRST_RETRY, outbox.changed()).await.ok();

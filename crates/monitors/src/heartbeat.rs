@@ -5,12 +5,13 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures_util::FutureExt;
 use jiff::Timestamp;
 use tallyproof_api::monitor::EventType;
 use tallyproof_ledger::Ledger;
 use tallyproof_serving::deadlines::ledger_deadline;
+use tallyproof_serving::supervisor::{Supervisor, each_term};
 use tallyproof_tables as tables;
-use tokio::task::JoinHandle;
 
 use super::sight;
 use super::stored::{DEFINITIONS, Definition, Stored, read};
@@ -19,24 +20,26 @@ use super::webhook::{self, Particulars, Webhooks};
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 pub async fn run(ledger: Ledger, webhooks: Arc<Webhooks>) {
+    each_term(&ledger, |calls| lead(&ledger, &webhooks, calls)).await;
+}
+
+async fn lead(ledger: &Ledger, webhooks: &Arc<Webhooks>, calls: Supervisor) {
     // When each monitor's last call began. A new leader has made none, and so calls at once.
-    let mut calls: HashMap<String, (Instant, JoinHandle<_>)> = HashMap::new();
+    let mut began: HashMap<String, Instant> = HashMap::new();
     let mut looks = tokio::time::interval(LOOK_EVERY);
     looks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Skip);
     loop {
         let now = looks.tick().await.into_std();
-        let all = ledger
-            .is_leader()
-            .then(|| tables::all::<Definition>(&ledger, DEFINITIONS).ok())
-            .flatten();
-        let mut earlier = std::mem::take(&mut calls);
-        for definition in all.unwrap_or_default() {
-            let Some(every_s) = definition.heartbeat_s else { continue };
-            let last = earlier.remove(&definition.name).filter(|(at, call)| {
-                now < *at + Duration::from_secs(every_s.into()) || !call.is_finished()
-            });
-            let call = beat(ledger.clone(), webhooks.clone(), definition.name.clone());
-            calls.insert(definition.name, last.unwrap_or_else(|| (now, tokio::spawn(call))));
+        let mut earlier = std::mem::take(&mut began);
+        for Definition { name, heartbeat_s, .. } in
+            tables::all(ledger, DEFINITIONS).unwrap_or_default()
+        {
+            let Some(every_s) = heartbeat_s else { continue };
+            let last = earlier.remove(&name);
+            let is_due = last.is_none_or(|at| now >= at + Duration::from_secs(every_s.into()));
+            let call = || beat(ledger.clone(), webhooks.clone(), name.clone()).map(drop);
+            let at = if is_due && calls.spawn_once(&name, call) { Some(now) } else { last };
+            began.extend(at.map(|at| (name, at)));
         }
     }
 }

@@ -5,7 +5,6 @@
 //! No querier records what it has sent. One that starts works out what it could have sent, from how far
 //! behind its copy is, and takes that back once the monitor is checked again.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -13,8 +12,8 @@ use jiff::Timestamp;
 use tallyproof_api::monitor::{Check, EventType, Health};
 use tallyproof_ledger::{Change, Ledger};
 use tallyproof_serving::deadlines::ledger_deadline;
+use tallyproof_serving::supervisor::Supervisor;
 use tallyproof_tables as tables;
-use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use super::state::{self, State};
@@ -76,7 +75,7 @@ pub async fn run(ledger: Ledger, webhooks: Arc<Webhooks>, last_copy: LastCopy) {
     let may_call_for = Duration::from_secs(webhooks.config().trust_cut_off_s.into());
     let reporter = Arc::new(Reporter { ledger, webhooks, may_call_for });
     let mut last_copy = Some(last_copy);
-    let mut tasks: HashMap<String, JoinHandle<()>> = HashMap::new();
+    let tasks = Supervisor::default();
     let [mut in_touch_at, mut running_since, mut looked_at] = [Instant::now(); 3];
     loop {
         sleep(LOOK_EVERY).await;
@@ -84,14 +83,13 @@ pub async fn run(ledger: Ledger, webhooks: Arc<Webhooks>, last_copy: LastCopy) {
         if std::mem::replace(&mut looked_at, Instant::now()).elapsed() > 5 * LOOK_EVERY {
             running_since = looked_at;
         }
-        tasks.retain(|_, task| !task.is_finished());
         let all = || read_all(&reporter.ledger).unwrap_or_default();
         if reporter.ledger.status().ready {
             in_touch_at = looked_at;
             let Some(copy) = last_copy.take() else { continue };
             for monitor in all().iter().filter_map(|it| copy.may_have_reported(it, may_call_for)) {
-                let task = tasks.entry(monitor.definition.name.clone());
-                task.or_insert_with(|| tokio::spawn(reporter.clone().report_end(monitor)));
+                let name = monitor.definition.name.clone();
+                tasks.spawn_once(&name, || reporter.clone().report_end(monitor));
             }
             continue;
         }
@@ -101,8 +99,8 @@ pub async fn run(ledger: Ledger, webhooks: Arc<Webhooks>, last_copy: LastCopy) {
         }
         for monitor in all() {
             if is_to_report(&monitor, Timestamp::now(), away, may_call_for) {
-                let task = tasks.entry(monitor.definition.name.clone());
-                task.or_insert_with(|| tokio::spawn(reporter.clone().report(monitor, in_touch_at)));
+                let name = monitor.definition.name.clone();
+                tasks.spawn_once(&name, || reporter.clone().report(monitor, in_touch_at));
             }
         }
     }

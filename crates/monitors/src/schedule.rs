@@ -420,16 +420,7 @@ fn are_in_turn(evidence: [Bytes; 2]) -> bool {
 
 fn request(asker: String, monitor: &Definition) -> pipeline::Request {
     let options = AskOptions { since_s: monitor.since_s, ..AskOptions::default() };
-    let received = Instant::now();
-    pipeline::Request {
-        watched: None,
-        prompt: Prompt::new(&monitor.expression, options),
-        asker,
-        idempotency_key: None,
-        only_if_saved: false,
-        received,
-        deadline: received + REPLY_WITHIN,
-    }
+    pipeline::Request::plain(Prompt::new(&monitor.expression, options), asker, Instant::now())
 }
 
 #[cfg(test)]

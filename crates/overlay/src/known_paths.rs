@@ -12,6 +12,7 @@ use tallyproof_ledger::{HistoryFilter, Ledger};
 use tallyproof_protocol::Contact;
 use tallyproof_serving::blocking::run_blocking;
 use tallyproof_serving::refusal::Refusal;
+use tallyproof_serving::supervisor::Supervisor;
 use tokio::sync::oneshot;
 
 use crate::Overlay;
@@ -23,14 +24,14 @@ const PAUSE: Duration = Duration::from_secs(1);
 const PAUSE_PER_HOST: Duration = Duration::from_micros(100);
 
 /// Gives the protocol the saved addresses, and then saves them whenever they change.
-pub async fn keep(data_dir: &Path, overlay: Arc<Overlay>) {
+pub async fn keep(tasks: &Supervisor, data_dir: &Path, overlay: Arc<Overlay>) {
     let path = data_dir.join(FILE);
     if let Some(known) = files::read(&path).ok().and_then(|it| postcard::from_bytes(&it).ok()) {
         overlay.tell(move |querier, _, _| querier.restore_paths(known)).await;
     } else {
         overlay.tell(|querier, _, _| querier.lose_paths()).await;
     }
-    tokio::spawn(save(path, overlay));
+    tasks.spawn(async { _ = save(path, overlay).await });
 }
 
 /// A fleet that has never been asked anything is new, and has lost no addresses.

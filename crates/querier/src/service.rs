@@ -18,10 +18,10 @@ use tallyproof_access::trust::Trust;
 use tallyproof_asking::admission::Admission;
 use tallyproof_asking::earlier_matches::SavedMatches;
 use tallyproof_asking::handover::Handover;
-use tallyproof_asking::learning;
 use tallyproof_asking::pipeline::Pipeline;
 use tallyproof_asking::standing::Standing;
 use tallyproof_asking::sweeper::Sweeper;
+use tallyproof_asking::{late, learning};
 use tallyproof_files as files;
 use tallyproof_hunting::{lead::Lead, shelf::Shelf};
 use tallyproof_ledger::{Ledger, PeerTls};
@@ -34,10 +34,9 @@ use tallyproof_membership::leases::Leases;
 use tallyproof_membership::opening::Opening;
 use tallyproof_membership::outsiders::Outsiders;
 use tallyproof_membership::presence::Presence;
+use tallyproof_membership::recovery::{Recovery, renewal::Renewal};
 use tallyproof_membership::registry::Fleet;
-use tallyproof_membership::restore::{
-    handing_out::Keepsakes, milestones, recovery::Recovery, renewal::Renewal, roll_call::RollCall,
-};
+use tallyproof_membership::restore::{handing_out::Keepsakes, milestones, roll_call::RollCall};
 use tallyproof_membership::rollout::Rollout;
 use tallyproof_membership::rotation::Rotator;
 use tallyproof_membership::store_list::StoreLists;
@@ -54,6 +53,7 @@ use tallyproof_serving::config::QuerierConfig;
 use tallyproof_serving::deadlines::REPLY_WITHIN;
 use tallyproof_serving::metrics::Metrics;
 use tallyproof_serving::outbound::Outbound;
+use tallyproof_serving::supervisor::Supervisor;
 use tallyproof_tables::{AMENDMENTS, KEYS, SNAPSHOTS, TOKENS};
 use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
@@ -108,7 +108,9 @@ async fn serve<L: Link>(
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let mut hangup = signal(SignalKind::hangup())?;
-    tokio::spawn(async move {
+    // It lasts until the ledger has closed, since a handover and the last answers need its tasks.
+    let tasks = &Supervisor::default();
+    tasks.spawn(async move {
         while hangup.recv().await.is_some() {
             tracing::warn!("ignoring SIGHUP: a querier reads its config only when it starts");
         }
@@ -131,24 +133,37 @@ async fn serve<L: Link>(
     let (overlay, findings) =
         Overlay::start((id, config.sweep_threads()), topology.clone(), link, wrap_link)?;
     let (config, overlay) = (Arc::new(config), Arc::new(overlay));
-    tallyproof_overlay::known_paths::keep(&config.data_dir, overlay.clone()).await;
+    tallyproof_overlay::known_paths::keep(tasks, &config.data_dir, overlay.clone()).await;
     let fleet = Arc::new(Fleet::new(ledger.clone(), keys, registry, config.registry_file.clone()));
-    let core = Core { config, ledger, fleet, overlay, metrics: Arc::default() };
+    let core = Core { tasks, config, ledger, fleet, overlay, metrics: Arc::default() };
 
     let recovery = Arc::new(Recovery { ledger: core.ledger(), fleet: core.fleet() });
-    let roll_call = RollCall::start(core.ledger(), core.fleet());
+    let roll_call = RollCall::start(tasks, core.ledger(), core.fleet());
     let (edits, rotator) = core.start_registry();
-    tokio::spawn(recovery.clone().run(rotator.clone()));
+    tasks.spawn(recovery.clone().run(rotator.clone()));
     let rollout = Arc::new(Rollout::new(core.ledger(), core.fleet(), core.overlay()));
-    healing::start(core.ledger(), core.fleet(), core.overlay(), edits.clone(), rollout.clone());
+    healing::start(
+        tasks,
+        core.ledger(),
+        core.fleet(),
+        core.overlay(),
+        edits.clone(),
+        rollout.clone(),
+    );
     let matches = Arc::new(SavedMatches::new(core.ledger(), core.overlay()));
     let opening = core.start_presence(rollout.clone(), matches.clone(), topology, findings);
     let (leases, presence) = (opening.leases.clone(), opening.presence.clone());
-    let clones =
-        Clones::new(core.ledger(), core.fleet(), core.overlay(), leases.clone(), core.name());
+    let clones = Clones::start(
+        tasks,
+        core.ledger(),
+        core.fleet(),
+        core.overlay(),
+        leases.clone(),
+        core.name(),
+    );
     let clones = Arc::new(clones);
-    let outsiders = Outsiders::start(core.ledger(), core.fleet(), presence.expired.clone());
-    let content = Content::start(core.ledger(), core.fleet(), core.overlay());
+    let outsiders = Outsiders::start(tasks, core.ledger(), core.fleet(), presence.expired.clone());
+    let content = Content::start(tasks, core.ledger(), core.fleet(), core.overlay());
     let standing = Arc::new(Standing {
         ledger: core.ledger(),
         fleet: core.fleet(),
@@ -173,16 +188,17 @@ async fn serve<L: Link>(
         clones: clones.clone(),
     });
     let builds = Arc::new(Builds::new(core.ledger()));
-    tokio::spawn(builds.clone().save());
+    tasks.spawn(builds.clone().save());
     let admission = Admission::new(core.config.max_in_flight);
-    let handover = Handover::start(core.ledger(), core.fleet(), core.overlay(), ledger_runtime);
-    let trust = Trust::start(core.ledger(), &core.config);
+    let handover =
+        Handover::start(tasks, core.ledger(), core.fleet(), core.overlay(), ledger_runtime);
+    let trust = Trust::start(tasks, core.ledger(), &core.config);
     let (sweeper, pipeline) = core.start_asking(standing.clone(), admission.clone(), trust.clone());
     let webhooks =
         core.start_monitors(standing.clone(), (&sweeper, pipeline.clone()), outbound, last_copy);
-    let keepsakes = Keepsakes::start(core.ledger(), core.fleet(), presence.expired.clone());
-    tokio::spawn(milestones::follow(core.ledger(), keepsakes.clone()));
-    let hunts = Shelf::start(&standing);
+    let keepsakes = Keepsakes::start(tasks, core.ledger(), core.fleet(), presence.expired.clone());
+    tasks.spawn(milestones::follow(core.ledger(), keepsakes.clone()));
+    let hunts = Shelf::start(tasks, &standing);
     let hunting = Lead {
         shelf: hunts.clone(),
         overlay: core.overlay(),
@@ -192,9 +208,9 @@ async fn serve<L: Link>(
         webhooks: webhooks.clone(),
         querier: id,
     };
-    tokio::spawn(hunting.run());
+    tasks.spawn(hunting.run());
 
-    let (Core { config, ledger, fleet, overlay, metrics }, connections) =
+    let (Core { config, ledger, fleet, overlay, metrics, .. }, connections) =
         (core, Connections::default());
     tracing::info!(name = config.name, listen = %config.listen_https, "serving");
     let router = routes::router(AppState {
@@ -247,7 +263,8 @@ async fn serve<L: Link>(
 }
 
 /// What the other parts are made from. It lasts only while they are started.
-struct Core {
+struct Core<'a> {
+    tasks: &'a Supervisor,
     config: Arc<QuerierConfig>,
     ledger: Ledger,
     fleet: Arc<Fleet>,
@@ -255,16 +272,16 @@ struct Core {
     metrics: Arc<Metrics>,
 }
 
-impl Core {
+impl Core<'_> {
     fn start_registry(&self) -> (Arc<Edits>, Arc<Rotator>) {
         let edits = Arc::new(Edits::new(self.ledger(), self.fleet(), self.overlay(), self.name()));
         let rotator =
             Arc::new(Rotator::new(self.ledger(), self.fleet(), self.overlay(), edits.clone()));
-        tokio::spawn(edits.clone().publish());
-        tokio::spawn(rotator.clone().advance());
-        tokio::spawn(rotator.clone().follow_revocations());
-        tokio::spawn(relay_addresses::follow(self.ledger(), self.fleet(), edits.clone()));
-        tokio::spawn(history::compact(self.ledger(), self.fleet()));
+        self.tasks.spawn(edits.clone().publish());
+        self.tasks.spawn(rotator.clone().advance());
+        self.tasks.spawn(rotator.clone().follow_revocations());
+        self.tasks.spawn(relay_addresses::follow(self.ledger(), self.fleet(), edits.clone()));
+        self.tasks.spawn(history::compact(self.ledger(), self.fleet()));
         (edits, rotator)
     }
 
@@ -278,7 +295,8 @@ impl Core {
     ) -> Arc<Opening> {
         let (leases, notices) = Leases::new(self.ledger(), self.fleet(), self.config.off_lease_s);
         let (leases, networks) = (Arc::new(leases), self.config.store_networks.clone());
-        let presence = Arc::new(Presence::new(
+        let presence = Arc::new(Presence::start(
+            self.tasks,
             self.ledger(),
             self.fleet(),
             self.overlay(),
@@ -306,18 +324,23 @@ impl Core {
                 }
             }
         };
-        tokio::spawn(rollout.follow(first, catch_up));
-        tokio::spawn(presence.clone().save());
-        tokio::spawn(presence.clone().lead());
-        tokio::spawn(presence.clone().follow());
-        tokio::spawn(leases.clone().follow());
-        tokio::spawn(leases.clone().write(notices));
-        tokio::spawn(leases.clone().save_farewells(self.overlay()));
-        tokio::spawn(leases.clone().compact());
-        tokio::spawn(leases.clone().follow_sweeps(self.overlay(), findings.back_on));
-        tokio::spawn(quarantine::record(self.ledger(), self.fleet(), self.name(), findings.proofs));
-        tokio::spawn(quarantine::enforce(self.ledger(), self.fleet(), self.overlay()));
-        tokio::spawn(opening.clone().follow());
+        self.tasks.spawn(rollout.follow(first, catch_up));
+        self.tasks.spawn(presence.clone().save());
+        self.tasks.spawn(presence.clone().lead());
+        self.tasks.spawn(presence.clone().follow());
+        self.tasks.spawn(leases.clone().follow());
+        self.tasks.spawn(leases.clone().write(notices));
+        self.tasks.spawn(leases.clone().save_farewells(self.overlay()));
+        self.tasks.spawn(leases.clone().compact());
+        self.tasks.spawn(leases.clone().follow_sweeps(self.overlay(), findings.back_on));
+        self.tasks.spawn(quarantine::record(
+            self.ledger(),
+            self.fleet(),
+            self.name(),
+            findings.proofs,
+        ));
+        self.tasks.spawn(quarantine::enforce(self.ledger(), self.fleet(), self.overlay()));
+        self.tasks.spawn(opening.clone().follow());
         opening
     }
 
@@ -329,13 +352,14 @@ impl Core {
     ) -> (Arc<Sweeper>, Arc<Pipeline>) {
         let sweeper =
             Arc::new(Sweeper::new(self.ledger(), self.fleet(), self.overlay(), standing.clone()));
-        tokio::spawn(standing.matches.clone().follow(self.fleet()));
-        tokio::spawn(standing.follow());
-        tokio::spawn(learning::follow(self.ledger(), self.fleet(), self.overlay()));
-        tokio::spawn(sweeper.clone().send_copies());
-        tokio::spawn(sweeper.clone().follow_pace());
-        tokio::spawn(sweeper.clone().copy_paths());
-        tokio::spawn(sweeper.clone().pass_on_newcomers());
+        self.tasks.spawn(standing.matches.clone().follow(self.fleet()));
+        self.tasks.spawn(standing.follow());
+        self.tasks.spawn(late::rows::follow(self.ledger(), self.fleet(), self.overlay()));
+        self.tasks.spawn(learning::follow(self.ledger(), self.fleet(), self.overlay()));
+        self.tasks.spawn(sweeper.clone().send_copies());
+        self.tasks.spawn(sweeper.clone().follow_pace());
+        self.tasks.spawn(sweeper.clone().copy_paths());
+        self.tasks.spawn(sweeper.clone().pass_on_newcomers());
         sweeper.serve();
         let pipeline =
             Pipeline::new(self.ledger(), admission, sweeper.clone(), self.metrics.clone(), trust);
@@ -352,10 +376,10 @@ impl Core {
         let console_url = self.config.console_url().into();
         let webhooks = Arc::new(Webhooks::new(outbound, self.metrics.clone(), console_url));
         let schedule = Schedule::new(standing, pipeline, webhooks.clone());
-        tokio::spawn(Arc::new(schedule).run(sweeper.late.verdicts()));
-        tokio::spawn(delivery::run(self.ledger(), self.fleet(), webhooks.clone()));
-        tokio::spawn(heartbeat::run(self.ledger(), webhooks.clone()));
-        tokio::spawn(outage::run(self.ledger(), webhooks.clone(), last_copy));
+        self.tasks.spawn(Arc::new(schedule).run(sweeper.late.verdicts()));
+        self.tasks.spawn(delivery::run(self.ledger(), self.fleet(), webhooks.clone()));
+        self.tasks.spawn(heartbeat::run(self.ledger(), webhooks.clone()));
+        self.tasks.spawn(outage::run(self.ledger(), webhooks.clone(), last_copy));
         webhooks
     }
 

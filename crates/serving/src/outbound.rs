@@ -8,9 +8,8 @@ use anyhow::{Result, ensure};
 use rustls::AlertDescription::{HandshakeFailure, ProtocolVersion};
 use rustls::CertificateError::UnknownIssuer;
 use rustls::Error::{AlertReceived, InvalidCertificate};
-use tallyproof_api::client::root_certs;
+use tallyproof_api::client::https_agent;
 use ureq::http::{Request, Response};
-use ureq::tls::TlsConfig;
 use ureq::{Body, Error, Proxy, ProxyProtocol};
 
 use crate::config::QuerierConfig;
@@ -29,14 +28,7 @@ pub struct Outbound(ureq::Agent, pub Arc<QuerierConfig>);
 impl Outbound {
     pub fn new(config: &QuerierConfig) -> Result<Self> {
         check_proxy()?;
-        let tls = TlsConfig::builder()
-            .unversioned_rustls_crypto_provider(tallyproof_api::tls::provider())
-            .root_certs(root_certs(config.outbound_ca_cert.as_deref())?)
-            .build();
-        let http = ureq::Agent::config_builder()
-            .tls_config(tls)
-            .http_status_as_error(false)
-            .max_redirects(0)
+        let http = https_agent(config.outbound_ca_cert.as_deref())?
             // Calls are rare, so an idle connection would often be dead by the next one.
             .max_idle_connections(0)
             .user_agent(concat!("tallyproof/", env!("CARGO_PKG_VERSION")))

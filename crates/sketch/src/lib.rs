@@ -19,6 +19,7 @@ mod seal;
 mod sketch;
 mod tally;
 pub mod values;
+mod verdict;
 mod waited_for;
 mod witness;
 
@@ -48,5 +49,6 @@ pub use report::{PerWitness, Proof, Report};
 pub use seal::{Opening, Seal};
 pub use sketch::Sketch;
 pub use tally::{Alarm, Failure, NO_HOST_IN_SCOPE, STANDARD_ERRORS, Sample, TOLERATED_LOSS, Tally};
+pub use verdict::Verdict;
 pub use waited_for::WaitedFor;
-pub use witness::{Checked, Verdict, Witness};
+pub use witness::{Checked, Witness};

@@ -23,8 +23,10 @@ use serde_json::{Value, json};
 use tallyproof_files as files;
 use tallyproof_registry::SecretKey;
 use tallyproof_sketch::{AskOptions, HostList, HostState};
+use ureq::config::ConfigBuilder;
 use ureq::http::{Method, Request, Uri};
 use ureq::tls::{PemItem, RootCerts, TlsConfig};
+use ureq::typestate::AgentScope;
 
 pub use self::config::ClientConfig;
 pub use self::events::Progress;
@@ -86,14 +88,7 @@ impl Client {
         if let Some(url) = config.url.iter().find(|url| !url.starts_with("https://")) {
             bail!("{url:?} is not a querier's URL: write it as https://HOST:PORT");
         }
-        let tls = TlsConfig::builder()
-            .unversioned_rustls_crypto_provider(crate::tls::provider())
-            .root_certs(root_certs(config.ca_cert.as_deref())?)
-            .build();
-        let http = ureq::Agent::config_builder()
-            .tls_config(tls)
-            .http_status_as_error(false)
-            .max_redirects(0)
+        let http = https_agent(config.ca_cert.as_deref())?
             .no_delay(true)
             .proxy(None)
             .input_buffer_size(32 << 10)
@@ -478,6 +473,15 @@ fn question_json(expression: &str, options: &AskOptions) -> Value {
 fn was_closed(error: &io::Error) -> bool {
     use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
     matches!(error.kind(), BrokenPipe | ConnectionReset | UnexpectedEof)
+}
+
+/// How every HTTPS client of ours begins. It follows no redirect, and takes any status for a reply.
+pub fn https_agent(ca_cert: Option<&Path>) -> Result<ConfigBuilder<AgentScope>> {
+    let tls = TlsConfig::builder()
+        .unversioned_rustls_crypto_provider(crate::tls::provider())
+        .root_certs(root_certs(ca_cert)?)
+        .build();
+    Ok(ureq::Agent::config_builder().tls_config(tls).http_status_as_error(false).max_redirects(0))
 }
 
 /// The certificates in `ca_cert`, or the public certificate authorities if there is no file.

@@ -7,6 +7,7 @@ use tallyproof_sketch::{ANY_NUMBER, Answer, Doubt, MAX_LISTED_HOSTS, Status};
 use utoipa::ToSchema;
 
 use crate::figures::number;
+pub use crate::tone::Tone;
 
 /// If at least this share of hosts fail, the question is more likely at fault than the hosts.
 pub(super) const NEARLY_ALL: f64 = 0.9;
@@ -19,15 +20,6 @@ pub struct Split {
     pub failed: u64,
     pub unheard: u64,
     pub switched_off: u64,
-}
-
-/// How far an answer can be relied on.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, serde::Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum Tone {
-    Good,
-    Warn,
-    Bad,
 }
 
 pub fn split(answer: &Answer) -> Split {

@@ -17,7 +17,8 @@ use super::room::{MAX_DOTS_IN_A_LINE, Room};
 use super::signs::{signs_in, tidy};
 use super::text::lines;
 use super::{Entry, Kind, json, ranges, regex};
-use crate::indicator::{HASH_LENGTHS, start_of};
+use crate::indicator::HASH_LENGTHS;
+use crate::start_of;
 
 static JSON_STRING: LazyLock<Regex> = LazyLock::new(|| regex(r#""(?:[^"\\]|\\.)*""#));
 static DIGITS: LazyLock<Regex> = LazyLock::new(|| regex("[[:xdigit:]]{32,}"));

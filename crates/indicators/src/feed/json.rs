@@ -16,7 +16,7 @@ use super::room::Room;
 use super::signs::{signs_in, tidy};
 use super::text::{digests_in, is_comment, other_label};
 use super::{Entry, Kind, column, ranges, regex};
-use crate::indicator::start_of;
+use crate::start_of;
 
 pub const ADVISORY: &str = "this is an advisory about packages, such as an OSV record, whose \
     versions and commits are no indicators: give its OSV record to `tallyproof advisory check`, \

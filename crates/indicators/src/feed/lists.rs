@@ -5,14 +5,13 @@ use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashSet};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use serde::Serialize;
 use tallyproof_indicator_types::Reading;
 use tallyproof_question::list::{ListKind, MAX_ENTRIES, written_name};
 use tallyproof_question::spelling::Addresses;
-use utoipa::ToSchema;
 
 use super::column::Column;
 use super::doubts;
+use super::given::{FeedList, FeedLists};
 use super::labels::Place;
 use super::lazy::Json;
 use super::network::Habit;
@@ -34,29 +33,6 @@ pub struct Wanted {
     pub reading: Reading,
     /// Leave out an entry that is damaged, with a remark, in place of refusing the feed.
     pub skip_damaged: bool,
-}
-
-#[derive(Debug, Serialize, ToSchema)]
-pub struct FeedLists {
-    /// One for each kind that the feed has.
-    pub lists: Vec<FeedList>,
-    /// Sentences about what was left out, or taken only in part.
-    pub remarks: Vec<String>,
-    /// How it was read. Publish it with each list, and the next version is read in the same way.
-    pub reading: Reading,
-    /// Every entry that the remarks count as left out, with its line, but for plain text and withdrawn records.
-    #[serde(skip)]
-    pub left_out: Vec<String>,
-    /// Whether it could be what a server says in place of its feed.
-    #[serde(skip)]
-    pub is_like_a_message: bool,
-}
-
-#[derive(Debug, Serialize, ToSchema)]
-pub struct FeedList {
-    pub kind: ListKind,
-    /// In their usual spellings and the feed's order, each once.
-    pub entries: Vec<String>,
 }
 
 impl FeedLists {

@@ -11,7 +11,7 @@ use super::signs::{signs_in, tidy};
 use super::table::{Row, delimiter_of};
 use super::text::{digests_in, is_comment, lines};
 use super::{json, regex};
-use crate::indicator::start_of;
+use crate::start_of;
 
 /// No message is longer, unless it is a page. A page shows itself within as much.
 const MAX_MESSAGE_BYTES: usize = 8 << 10;

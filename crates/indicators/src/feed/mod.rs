@@ -7,6 +7,7 @@
 mod account;
 mod column;
 mod doubts;
+mod given;
 mod json;
 mod labels;
 mod lazy;
@@ -33,10 +34,11 @@ use utoipa::ToSchema;
 
 pub use tallyproof_indicator_types::{Doubtful, Reading};
 
-pub use self::lists::{FeedList, FeedLists, MAX_FILE_BYTES, Wanted};
+pub use self::given::{FeedList, FeedLists};
+pub use self::lists::{MAX_FILE_BYTES, Wanted};
 pub use self::packages::origin_named;
-use crate::indicator::start_of;
 use crate::regex;
+use crate::start_of;
 
 pub const MAX_FEED_BYTES: usize = 16 << 20;
 /// Of each kind that is left out.

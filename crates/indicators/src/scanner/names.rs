@@ -22,8 +22,8 @@ use super::skips::{Skip, is_gone};
 use super::times::Times;
 use super::walk::{MAX_LISTINGS, each_listed, is_listed};
 use super::{Outcome, Scan};
-use crate::indicator::start_of;
 use crate::paths::{Name, Sought, check, meanings};
+use crate::start_of;
 use crate::{Match, platform};
 
 #[derive(Clone, Copy)]

@@ -26,6 +26,7 @@ use tallyproof_registry::{AgentEntry, AgentId, PublicKey, Registry};
 use tallyproof_serving::callers;
 use tallyproof_serving::deadlines::ledger_deadline;
 use tallyproof_serving::refusal::Refusal;
+use tallyproof_serving::supervisor::Supervisor;
 use tallyproof_tables::{self as tables, CLONES, NEWCOMERS};
 
 pub use self::doubts::Doubts;
@@ -97,7 +98,8 @@ impl Lease {
 }
 
 impl Clones {
-    pub fn new(
+    pub fn start(
+        tasks: &Supervisor,
         ledger: Ledger,
         fleet: Arc<Fleet>,
         overlay: Arc<Overlay>,
@@ -106,7 +108,13 @@ impl Clones {
     ) -> Self {
         let (listening, unjudged, saved, listed, unrenewed, leases) = Default::default();
         Self {
-            strays: Strays::start(ledger.clone(), fleet.clone(), overlay.clone(), notices.clone()),
+            strays: Strays::start(
+                tasks,
+                ledger.clone(),
+                fleet.clone(),
+                overlay.clone(),
+                notices.clone(),
+            ),
             ledger,
             fleet,
             overlay,

@@ -20,6 +20,7 @@ use tallyproof_registry::{AgentId, Bytes, PublicKey};
 use tallyproof_serving::blocking::run_blocking;
 use tallyproof_serving::deadlines::ledger_deadline;
 use tallyproof_serving::refusal::Refusal;
+use tallyproof_serving::supervisor::Supervisor;
 use tallyproof_serving::write_behind::WriteBehind;
 use tallyproof_tables::{self as tables, STRAYS};
 use tokio::sync::oneshot;
@@ -59,6 +60,7 @@ pub struct Strays {
 
 impl Strays {
     pub fn start(
+        tasks: &Supervisor,
         ledger: Ledger,
         fleet: Arc<Fleet>,
         overlay: Arc<Overlay>,
@@ -67,7 +69,7 @@ impl Strays {
         let (unsaved, saved, saves) = Default::default();
         let strays = Arc::new(Self { ledger, fleet, overlay, notices, unsaved, saved, saves });
         let shared = strays.clone();
-        tokio::spawn(async move {
+        tasks.spawn(async move {
             shared.fleet.settled().await;
             shared.saves.run("the runs without leave", SAVE_EVERY, || shared.save()).await
         });

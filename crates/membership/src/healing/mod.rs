@@ -14,6 +14,7 @@ use tallyproof_protocol::Querier;
 use tallyproof_registry::{Edit, ExtraPath, Pulse, Registry, RelayId};
 use tallyproof_serving::blocking::run_blocking;
 use tallyproof_serving::refusal::Refusal;
+use tallyproof_serving::supervisor::Supervisor;
 
 use super::edits::{Edits, Pending, RESCUE};
 use super::registry::Fleet;
@@ -34,15 +35,16 @@ struct Healer {
 }
 
 pub fn start(
+    tasks: &Supervisor,
     ledger: Ledger,
     fleet: Arc<Fleet>,
     overlay: Arc<Overlay>,
     edits: Arc<Edits>,
     rollout: Arc<Rollout>,
 ) {
-    tokio::spawn(roll_call::answer(ledger.clone(), fleet.clone(), overlay.clone()));
+    tasks.spawn(roll_call::answer(ledger.clone(), fleet.clone(), overlay.clone()));
     let healer = Healer { ledger, fleet, overlay, edits, rollout };
-    tokio::spawn(async move {
+    tasks.spawn(async move {
         healer.fleet.settled().await;
         loop {
             tokio::time::sleep(LOOK_EVERY).await;

@@ -21,6 +21,7 @@ use tallyproof_ledger::{Ledger, Revision};
 use tallyproof_overlay::Overlay;
 use tallyproof_presence::{Batch, Period, Shut, Silences};
 use tallyproof_serving::metrics::Metrics;
+use tallyproof_serving::supervisor::Supervisor;
 use tokio::sync::watch;
 
 use self::dormant::Dormant;
@@ -57,7 +58,8 @@ struct Unsaved {
 }
 
 impl Presence {
-    pub fn new(
+    pub fn start(
+        tasks: &Supervisor,
         ledger: Ledger,
         fleet: Arc<Fleet>,
         overlay: Arc<Overlay>,
@@ -66,7 +68,7 @@ impl Presence {
         store_networks: Vec<IpNet>,
     ) -> Self {
         Self {
-            outdated: Outdated::start(ledger.clone()),
+            outdated: Outdated::start(tasks, ledger.clone()),
             ledger,
             fleet,
             overlay,

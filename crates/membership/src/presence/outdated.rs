@@ -9,6 +9,7 @@ use tallyproof_ledger::{Change, Ledger, Scan};
 use tallyproof_registry::AgentId;
 use tallyproof_serving::blocking::run_blocking;
 use tallyproof_serving::deadlines::ledger_deadline;
+use tallyproof_serving::supervisor::Supervisor;
 use tallyproof_sketch::{AgentSet, Answer, Doubt, HostSets, Status};
 use tallyproof_tables::OUTDATED;
 
@@ -26,9 +27,9 @@ pub struct Outdated {
 }
 
 impl Outdated {
-    pub fn start(ledger: Ledger) -> Arc<Self> {
+    pub fn start(tasks: &Supervisor, ledger: Ledger) -> Arc<Self> {
         let outdated = Arc::<Self>::default();
-        tokio::spawn(outdated.clone().follow(ledger));
+        tasks.spawn(outdated.clone().follow(ledger));
         outdated
     }
 

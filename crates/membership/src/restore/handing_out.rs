@@ -10,6 +10,7 @@ use tallyproof_api::restore::{Keepsake, Label};
 use tallyproof_ledger::{Ledger, Revision};
 use tallyproof_registry::{PublicKey, RelayId};
 use tallyproof_serving::blocking::run_blocking;
+use tallyproof_serving::supervisor::Supervisor;
 use tallyproof_tables::AMENDMENTS;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -34,11 +35,16 @@ pub struct Keepsakes {
 }
 
 impl Keepsakes {
-    pub fn start(ledger: Ledger, fleet: Arc<Fleet>, expired: Arc<Expired>) -> Arc<Self> {
+    pub fn start(
+        tasks: &Supervisor,
+        ledger: Ledger,
+        fleet: Arc<Fleet>,
+        expired: Arc<Expired>,
+    ) -> Arc<Self> {
         let sources = tables_in_it().chain(DATED_BY).map(|table| ledger.watch(table)).collect();
         let (own, held) = Default::default();
         let keepsakes = Arc::new(Self { ledger, own, sources, held });
-        tokio::spawn(keepsakes.clone().follow(fleet, expired));
+        tasks.spawn(keepsakes.clone().follow(fleet, expired));
         keepsakes
     }
 

@@ -24,7 +24,7 @@ use super::loss::Loss;
 use super::placed::Placed;
 
 /// How many relays hold one. Each fetches it whole at every change.
-pub(super) const KEEPERS: usize = 16;
+pub(crate) const KEEPERS: usize = 16;
 /// The most enrolments, moves and revocations of hosts in one.
 const MAX_CHANGES: usize = 16_384;
 /// Any analyst can name questions. Beyond this a keepsake has only their names, so that it can be returned.
@@ -129,7 +129,7 @@ pub fn tables_in_it() -> impl Iterator<Item = Table> {
 pub const DATED_BY: [Table; 5] = [AMENDMENTS, TERMS, SESSIONS, REGAINED, RESTORE_MARK];
 
 impl Contents {
-    pub(super) fn gather(ledger: &Ledger, registry: &Registry) -> Result<Self, Refusal> {
+    pub(crate) fn gather(ledger: &Ledger, registry: &Registry) -> Result<Self, Refusal> {
         let whole = tables_in_it().chain([REGAINED]).collect();
         let Snapshot { tables, revision, mut terms } = ledger.snapshot(whole, DATED_BY.into())?;
         terms.iter_mut().for_each(|term| term.last = term.last.min(revision));
@@ -164,15 +164,15 @@ impl Contents {
         Ok(contents)
     }
 
-    pub(super) fn knowledge(&self) -> Knowledge {
+    pub(crate) fn knowledge(&self) -> Knowledge {
         Knowledge::new(&self.terms, &self.learned)
     }
 
-    pub(super) fn moment(&self) -> Option<Moment> {
+    pub(crate) fn moment(&self) -> Option<Moment> {
         self.terms.last().map(Moment::end_of)
     }
 
-    pub(super) fn seal(&self, querier_key: &SecretKey) -> Keepsake {
+    pub(crate) fn seal(&self, querier_key: &SecretKey) -> Keepsake {
         let (key, (version, revision)) = (sealing_key(querier_key), self.made_at);
         let json = serde_json::to_vec(self).expect("a keepsake always encodes");
         let packed = compress_to_vec_zlib(&json, 1);

@@ -11,7 +11,7 @@ use tallyproof_serving::refusal::Refusal;
 use tallyproof_tables::{self as tables, PLACED};
 
 #[derive(Default)]
-pub(super) struct Placed(HashMap<PublicKey, u32>);
+pub(crate) struct Placed(HashMap<PublicKey, u32>);
 
 impl Placed {
     pub fn read(ledger: &Ledger) -> Result<Self, Refusal> {

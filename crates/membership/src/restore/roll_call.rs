@@ -9,6 +9,7 @@ use tallyproof_ledger::Ledger;
 use tallyproof_registry::RelayId;
 use tallyproof_serving::deadlines::ledger_deadline;
 use tallyproof_serving::refusal::Refusal;
+use tallyproof_serving::supervisor::Supervisor;
 
 use super::gate::Gate;
 use super::keepsake::keepers;
@@ -27,10 +28,10 @@ pub struct RollCall {
 }
 
 impl RollCall {
-    pub fn start(ledger: Ledger, fleet: Arc<Fleet>) -> Arc<Self> {
+    pub fn start(tasks: &Supervisor, ledger: Ledger, fleet: Arc<Fleet>) -> Arc<Self> {
         let roll = Roll::new(ledger.doubted_below(), Instant::now()).into();
         let roll_call = Arc::new(Self { ledger, fleet, roll, writing: Default::default() });
-        tokio::spawn(roll_call.clone().follow());
+        tasks.spawn(roll_call.clone().follow());
         roll_call
     }
 

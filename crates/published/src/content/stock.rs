@@ -13,6 +13,7 @@ use tallyproof_protocol::wire::{Definitions, Hint};
 use tallyproof_registry::SecretKey;
 use tallyproof_serving::blocking::run_blocking;
 use tallyproof_serving::refusal::Refusal;
+use tallyproof_serving::supervisor::Supervisor;
 use tallyproof_tables::{CONTENT_VERSION, INDICATOR_VERSION};
 use tokio::sync::{OnceCell, watch};
 
@@ -68,10 +69,15 @@ impl Reading {
 }
 
 impl Content {
-    pub fn start(ledger: Ledger, fleet: Arc<Fleet>, overlay: Arc<Overlay>) -> Arc<Self> {
+    pub fn start(
+        tasks: &Supervisor,
+        ledger: Ledger,
+        fleet: Arc<Fleet>,
+        overlay: Arc<Overlay>,
+    ) -> Arc<Self> {
         let (items, pace, told) = Default::default();
         let content = Arc::new(Self { ledger, fleet, items, pace, told });
-        tokio::spawn(content.clone().follow(overlay));
+        tasks.spawn(content.clone().follow(overlay));
         content
     }
 

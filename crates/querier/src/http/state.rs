@@ -20,10 +20,9 @@ use tallyproof_membership::leases::Leases;
 use tallyproof_membership::opening::Opening;
 use tallyproof_membership::outsiders::Outsiders;
 use tallyproof_membership::presence::Presence;
+use tallyproof_membership::recovery::{Recovery, renewal::Renewal};
 use tallyproof_membership::registry::Fleet;
-use tallyproof_membership::restore::{
-    handing_out::Keepsakes, recovery::Recovery, renewal::Renewal, roll_call::RollCall,
-};
+use tallyproof_membership::restore::{handing_out::Keepsakes, roll_call::RollCall};
 use tallyproof_membership::rotation::Rotator;
 use tallyproof_membership::store_list::StoreLists;
 use tallyproof_monitors::webhook::Webhooks;

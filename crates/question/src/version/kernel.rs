@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use super::products::numbers;
+use super::numbers::numbers;
 use super::without_epoch;
 use crate::error::{Failure, Outcome};
 

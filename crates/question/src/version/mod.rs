@@ -5,6 +5,7 @@
 //! have a numbering of their own (`products`).
 
 mod kernel;
+mod numbers;
 mod parts;
 mod products;
 mod scheme;
@@ -139,9 +140,9 @@ fn as_library(
 
 /// As `3.0` could be that of 3.0.11, and not just the release 3.0.0.
 fn could_be_its_series(asked: &str, installed: &str) -> bool {
-    let (series, rest) = products::numbers(asked, ".");
+    let (series, rest) = numbers::numbers(asked, ".");
     let installed = really(installed).unwrap_or(installed);
-    let own = products::numbers(installed.split_once(':').map_or(installed, |it| it.1), ".").0;
+    let own = numbers::numbers(installed.split_once(':').map_or(installed, |it| it.1), ".").0;
     rest.is_empty() && series.len() < own.len().min(3) && own.starts_with(&series)
 }
 

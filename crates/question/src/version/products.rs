@@ -5,13 +5,10 @@
 
 use std::cmp::Ordering;
 
-use smallvec::{SmallVec, smallvec};
-
 use super::kernel::Build;
+use super::numbers::{Numbers, numbers};
 use super::{Origin, Rules, Scheme, without_epoch};
 use crate::error::{Failure, Outcome};
-
-type Numbers = SmallVec<[u64; 6]>;
 
 const VENDORS_NUMBER: Failure<'static> = Failure::Incomplete(
     b"its Java's vendor numbers it otherwise; ask with the version from that vendor's advisory",
@@ -253,19 +250,6 @@ fn date(text: &str) -> Option<(u64, &str)> {
     let is_date =
         matches!((date / 10_000, date / 100 % 100, date % 100), (1990..2100, 1..=12, 1..=31));
     (is_date && !rest.starts_with(|it: char| it.is_ascii_digit())).then_some((date, rest))
-}
-
-/// The numbers that `text` starts with, each after one of the `joints`, and what follows them.
-pub(super) fn numbers<'a>(text: &'a str, joints: &str) -> (Numbers, &'a str) {
-    let (mut all, mut rest, mut next) = (smallvec![], text, Some(text));
-    while let Some(text) = next
-        && let (digits, after) = text.split_at(text.bytes().take_while(u8::is_ascii_digit).count())
-        && let Ok(number) = digits.parse()
-    {
-        Numbers::push(&mut all, number);
-        (rest, next) = (after, after.strip_prefix(|it| joints.contains(it)));
-    }
-    (all, rest)
 }
 
 fn as_far_as_given(ours: &[u64], theirs: &[u64]) -> Ordering {

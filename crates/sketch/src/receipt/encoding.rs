@@ -6,11 +6,11 @@
 
 use std::fmt;
 
-use serde::de::{self, SeqAccess, Visitor};
+use serde::de::{SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{Ciphertext, Fingerprint, Receipt};
+use super::{Ciphertext, Fingerprint, Receipt, next};
 use crate::More;
 
 const LOW_BITS: u32 = 6;
@@ -70,12 +70,6 @@ impl<'de> Visitor<'de> for Fields {
             tag: u64::from_be_bytes(next(&mut fields)?),
         })
     }
-}
-
-pub(super) fn next<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(
-    fields: &mut A,
-) -> Result<T, A::Error> {
-    fields.next_element()?.ok_or_else(|| de::Error::custom("a receipt is cut short"))
 }
 
 #[cfg(test)]

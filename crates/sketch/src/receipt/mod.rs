@@ -10,6 +10,7 @@ mod query_mask;
 
 use std::hash::Hasher;
 
+use serde::de::{self, Deserialize, SeqAccess};
 use siphasher::sip::SipHasher24;
 use tallyproof_registry::{AgentId, Bytes, Secret};
 
@@ -225,6 +226,10 @@ impl ReceiptKey {
 
 fn used_bits(queries: usize) -> u128 {
     !u128::MAX.unbounded_shl(2 * queries as u32)
+}
+
+fn next<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(fields: &mut A) -> Result<T, A::Error> {
+    fields.next_element()?.ok_or_else(|| de::Error::custom("a receipt is cut short"))
 }
 
 #[cfg(test)]

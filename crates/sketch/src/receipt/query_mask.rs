@@ -11,7 +11,7 @@ use std::{
 use serde::de::{SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::encoding::next;
+use super::next;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct QueryMask(pub(super) [u128; 2]);

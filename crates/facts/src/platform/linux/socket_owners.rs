@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 
 use super::pids::{CpuTime, HIDDEN, Pids, has_exited};
 use super::processes;
-use super::thread_files::ThreadFiles;
+use super::thread_files::{ThreadFiles, inode};
 use crate::sources::cannot_read;
 use crate::sources::sockets::{Handle, Owners};
 
@@ -213,11 +213,6 @@ fn protocol(link: &Path) -> io::Result<Option<Box<str>>> {
         name => name,
     };
     Ok(Some(name.replace(|it: char| !it.is_ascii_alphanumeric(), "_").into()))
-}
-
-/// Of the socket to which a link among a process's open files leads.
-pub fn inode(target: &Path) -> Option<Handle> {
-    target.to_str()?.strip_prefix("socket:[")?.strip_suffix(']')?.parse().ok()
 }
 
 #[cfg(test)]

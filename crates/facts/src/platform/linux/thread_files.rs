@@ -9,7 +9,6 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 
-use super::socket_owners::inode;
 use crate::sources::sockets::Handle;
 
 #[derive(Default)]
@@ -69,6 +68,11 @@ impl ThreadFiles {
         }
         self.own.len() > before
     }
+}
+
+/// Of the socket to which a link among a process's open files leads.
+pub fn inode(target: &Path) -> Option<Handle> {
+    target.to_str()?.strip_prefix("socket:[")?.strip_suffix(']')?.parse().ok()
 }
 
 #[cfg(test)]

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use tallyproof_question::list::{Affected, ListKind, Origin};
 
 use super::{FeedList, FeedLists, Reading, json};
-use crate::indicator::start_of;
+use crate::start_of;
 
 /// Of those that are left out for one reason.
 const MAX_NAMED: usize = 5;

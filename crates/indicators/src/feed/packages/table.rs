@@ -12,8 +12,8 @@ use tallyproof_question::list::{Affected, Bound, Origin};
 use super::super::json;
 use super::super::table::{Row, delimiter_of};
 use super::{Advisory, origins, versions};
-use crate::indicator::start_of;
 use crate::regex;
+use crate::start_of;
 
 /// A title and notes may come before the heading.
 const MAX_LINES_ABOVE: usize = 30;

@@ -6,8 +6,8 @@ use anyhow::{Context, Result, bail, ensure};
 use regex::{Captures, Regex};
 use tallyproof_question::list::Bound;
 
-use crate::indicator::start_of;
 use crate::regex;
+use crate::start_of;
 
 const VERSION: &str = r"[vV]?[0-9][0-9A-Za-z.:+~_!*-]*";
 const EVERY: [&str; 5] = ["", "*", "all", "any", "all versions"];

@@ -17,7 +17,7 @@ use tallyproof_membership::edits::Edits;
 use tallyproof_membership::registry::Fleet;
 use tallyproof_protocol::{Errand, Prompt};
 use tallyproof_registry::AgentEntry;
-use tallyproof_serving::deadlines::{REPLY_WITHIN, ledger_deadline};
+use tallyproof_serving::deadlines::ledger_deadline;
 use tallyproof_serving::refusal::Refusal;
 use utoipa::IntoParams;
 
@@ -165,15 +165,8 @@ pub(super) async fn send_errand(
     asker: String,
     received: Instant,
 ) -> Result<(), Refusal> {
-    let request = Request {
-        watched: None,
-        prompt: Prompt::with_errand(format!("host == {}", serde_json::json!(host)), errand),
-        asker,
-        idempotency_key: None,
-        only_if_saved: false,
-        received,
-        deadline: received + REPLY_WITHIN,
-    };
+    let prompt = Prompt::with_errand(format!("host == {}", serde_json::json!(host)), errand);
+    let request = Request::plain(prompt, asker, received);
     match pipeline.collect(&request).await?.answer.count {
         Some(1..) => Ok(()),
         _ => Err(Refusal::conflict("the host was not heard: check its state, and try again")),

@@ -3,6 +3,7 @@
 mod cron;
 pub mod files;
 mod syntax;
+mod unit_files;
 mod unit_names;
 mod unit_users;
 mod units;

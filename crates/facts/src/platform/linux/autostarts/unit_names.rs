@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashMap};
 use glob::Pattern;
 
 use super::syntax::filled_in;
-use super::units::Units;
+use super::unit_files::Units;
 
 /// The settings with which one unit starts another.
 pub const STARTS: [&str; 10] = [

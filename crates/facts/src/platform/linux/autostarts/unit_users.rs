@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use super::files::name_of;
+use super::unit_files::{UnitFile, Units};
 use super::unit_names::{names_for, template};
-use super::units::{UnitFile, Units};
 
 pub const KEYS: [&str; 3] = ["User", "DynamicUser", "PermissionsStartOnly"];
 

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use super::files::{Files, name_of};
 use super::syntax::{patterns_for, settings};
+use super::unit_files::{UnitFile, Units};
 use super::unit_names::{STARTS, enabled, template};
 use super::unit_users::{KEYS, UnitUsers};
 use super::variables;
@@ -58,32 +59,6 @@ const BESIDE_A_COMMAND: [&str; 12] = [
     "MountImages",
     "ExtensionImages",
 ];
-
-/// What one group of directories holds.
-pub struct Units {
-    pub files: Vec<UnitFile>,
-    /// The units that are linked in `.wants` and the like.
-    pub wanted: BTreeSet<String>,
-    /// The unit to which each link with another name leads.
-    pub aliases: BTreeMap<String, String>,
-}
-
-pub struct UnitFile {
-    pub unit: String,
-    pub path: PathBuf,
-    pub is_drop_in: bool,
-    settings: Vec<(String, String)>,
-}
-
-impl UnitFile {
-    pub fn last(&self, key: &str) -> Option<&str> {
-        self.settings.iter().rfind(|it| it.0 == key).map(|it| &*it.1)
-    }
-
-    pub fn values(&self, is_key: fn(&str) -> bool) -> impl Iterator<Item = &str> {
-        self.settings.iter().filter(move |it| is_key(&it.0) && !it.1.is_empty()).map(|it| &*it.1)
-    }
-}
 
 /// Returns the units that all users share, since any of them may have enabled one.
 pub fn of_the_system(files: &mut Files, found: &mut Found) -> Units {

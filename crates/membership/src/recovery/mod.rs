@@ -1,5 +1,11 @@
 //! Makes again what the relays' keepsakes show that the ledger lacks, and ends the mark.
 
+mod done_since;
+mod logging;
+mod members;
+pub mod renewal;
+mod rows;
+
 use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -15,17 +21,17 @@ use tallyproof_tables::{
     RESTORES,
 };
 
-use super::held_edits::AGAIN;
-use super::keepsake::{Contents, keepers};
-use super::knowledge::{Knowledge, Moment, Regained};
-use super::loss::{A_ROTATION, EVERY_ANSWER, Loss, NOT_KEPT_THEN, THE_LATEST, UNRECORDED};
-use super::mark::{self, Mark, unrecorded_restore};
-use super::members::Members;
-use super::rows::Merge;
-use super::{held_edits, last_touch, renewal, vouched};
+use self::members::Members;
+use self::rows::Merge;
 use crate::bars::last_restore;
 use crate::edits::{HOST_REMOVAL, Pending, RELAY_REMOVAL, pending_key};
 use crate::registry::{Fleet, Numbered};
+use crate::restore::held_edits::AGAIN;
+use crate::restore::keepsake::{Contents, keepers};
+use crate::restore::knowledge::{Knowledge, Moment, Regained};
+use crate::restore::loss::{A_ROTATION, EVERY_ANSWER, Loss, NOT_KEPT_THEN, THE_LATEST, UNRECORDED};
+use crate::restore::mark::{self, Mark, unrecorded_restore};
+use crate::restore::{held_edits, last_touch, vouched};
 use crate::rotation::{self, Rotator};
 use crate::turned_away::Applicant;
 

@@ -15,12 +15,12 @@ use tallyproof_tables::{
 };
 
 use super::done_since::DoneSince;
-use super::keepsake::{Contents, KeptRow};
-use super::knowledge::{Knowledge, Moment, Regained};
 use super::logging;
-use super::loss::Loss;
 use crate::bars::Barred;
 use crate::clones::successors;
+use crate::restore::keepsake::{Contents, KeptRow};
+use crate::restore::knowledge::{Knowledge, Moment, Regained};
+use crate::restore::loss::Loss;
 
 pub struct Merge<'a> {
     ledger: &'a Ledger,

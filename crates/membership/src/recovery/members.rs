@@ -10,13 +10,13 @@ use tallyproof_serving::refusal::Refusal;
 use tallyproof_tables::{self as tables, BARS, OPERATOR, PENDING};
 
 use super::done_since::DoneSince;
-use super::keepsake::{Contents, KeptHost, Layout, MovedStore};
-use super::placed::Placed;
 use crate::bars::{Barred, last_restore};
 use crate::edits::{Grant, HOST_REMOVAL, Pending, Queued, RELAY_REMOVAL, pending_key};
 use crate::hardware;
 use crate::registry::Fleet;
 use crate::relay_paths::{ZONE_CHANGE, zone_change};
+use crate::restore::keepsake::{Contents, KeptHost, Layout, MovedStore};
+use crate::restore::placed::Placed;
 use crate::turned_away::Applicant;
 
 pub struct Members<'a> {
