@@ -9,6 +9,7 @@ use tallyproof_membership::registry::Fleet;
 use tallyproof_overlay::Overlay;
 use tallyproof_protocol::succession::{Readiness, Roles, Succession, TICK};
 use tallyproof_protocol::{Reach, Time};
+use tallyproof_serving::supervisor::Supervisor;
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
@@ -32,6 +33,7 @@ pub struct Handover {
 impl Handover {
     /// The beats run on the `quiet` runtime, so that no load of questions delays them.
     pub fn start(
+        tasks: &Supervisor,
         ledger: Ledger,
         fleet: Arc<Fleet>,
         overlay: Arc<Overlay>,
@@ -48,9 +50,9 @@ impl Handover {
                 handover.step(|succession, now| succession.hear(now, from, beat));
             }
         });
-        quiet.spawn(handover.clone().beat());
-        tokio::spawn(handover.clone().gauge());
-        tokio::spawn(handover.clone().tell_roles());
+        tasks.spawn_on(quiet, handover.clone().beat());
+        tasks.spawn(handover.clone().gauge());
+        tasks.spawn(handover.clone().tell_roles());
         handover
     }
 
