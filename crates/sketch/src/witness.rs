@@ -35,6 +35,17 @@ impl Witness {
             .then(|| witnesses.iter().map(|(witness, ..)| Checked(*witness)).collect())
     }
 
+    /// Each one that is valid. They are checked together, and singly only if that fails.
+    pub fn check_each(
+        witnesses: &[(Self, Digest, PublicKey)],
+        rng: &mut impl CryptoRng,
+    ) -> Vec<Option<Checked>> {
+        match Self::check_all(witnesses, rng) {
+            Some(all) => all.into_iter().map(Some).collect(),
+            None => witnesses.iter().map(|(it, query, key)| it.check(query, key)).collect(),
+        }
+    }
+
     pub fn signed_bytes(query: &Digest, agent: AgentId, seal: &Seal) -> Vec<u8> {
         let (agent, seal) = (agent.0.to_be_bytes(), seal.to_bytes());
         [b"tallyproof witness v1".as_slice(), &query.0, &agent, &seal].concat()
@@ -52,3 +63,54 @@ impl std::ops::Deref for Checked {
         &self.0
     }
 }
+<<<<<<< Updated upstream
+||||||| Stash base
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    NoMatch = 0,
+    Match = 1,
+    /// The expression failed on this host, which therefore does not match.
+    Error = 2,
+    /// The host does not have a list that the question reads. It is one of the failed.
+    Lacking = 3,
+}
+=======
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    NoMatch = 0,
+    Match = 1,
+    /// The expression failed on this host, which therefore does not match.
+    Error = 2,
+    /// The host does not have a list that the question reads. It is one of the failed.
+    Lacking = 3,
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyproof_registry::{Bytes, SecretKey};
+
+    use super::*;
+    use crate::Opening;
+
+    #[test]
+    fn a_false_witness_costs_no_other_that_is_checked_with_it() {
+        let (key, query) = (SecretKey::from_seed([1; 32]), Bytes([2; 32]));
+        let seal = Opening::new(&Bytes([3; 32]), &query, Verdict::Match).seal("true");
+        let mut all = [0, 1, 2].map(AgentId).map(|agent| {
+            let signature = key.sign(&Witness::signed_bytes(&query, agent, &seal));
+            (Witness { agent, seal, signature }, query, key.public())
+        });
+        let valid = |all: &[_]| {
+            let checked = Witness::check_each(all, &mut rand::rng());
+            Vec::from_iter(checked.iter().map(|it| it.map(|it| it.agent.0)))
+        };
+        assert_eq!(valid(&all), [Some(0), Some(1), Some(2)]);
+        all[1].0.signature = all[0].0.signature;
+        assert_eq!(valid(&all), [Some(0), None, Some(2)]);
+    }
+}
+>>>>>>> Stashed changes

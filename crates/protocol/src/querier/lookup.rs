@@ -22,7 +22,7 @@ use super::{
     accusations::Accusations,
     paths::Paths,
     queue::Request,
-    receipts::{Absences, Opened, Presence, Receipts},
+    receipts::{Absences, Presence, Receipts},
     sweep::{OpenQuery, OpenSweep},
     topology::Place,
 };
@@ -290,8 +290,8 @@ impl Lookup {
                 let heard = self.receipts.seats(part as usize, Presence::Heard);
                 let has_leave = receipt.run.is_none_or(|it| it == self.receipts.run(agent));
                 (has_leave && !heard.contains(seat)).then_some(())?;
-                let (known, receipt) = ((part as usize, heard), Aggregate::single(seat, receipt));
-                let mut new = Opened::new(&self.receipts, &self.signed, known, &receipt)?;
+                let receipt = Aggregate::single(seat, receipt);
+                let mut new = self.receipts.open(&self.signed, part as usize, &receipt)?;
                 self.query.vet(&mut new);
                 self.receipts.insert(&new);
                 self.query.take_receipts(&new);

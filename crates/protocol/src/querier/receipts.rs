@@ -1,13 +1,15 @@
 //! The account of one sweep: who was heard, and what each said.
 
 mod findings;
+mod leave;
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use tallyproof_registry::{AgentId, StoreId};
 use tallyproof_sketch::{Fingerprint, HostCounts, HostSets, QueryMask, ReceiptKey, Verdict};
 
-use self::findings::Findings;
+use self::findings::{ByQuery, Findings};
+pub use self::leave::Leave;
 use crate::{
     Time,
     querier::{Topology, topology::Place},
@@ -49,12 +51,7 @@ pub struct Receipts {
     fingerprints: Vec<Arc<Vec<Fingerprint>>>,
     /// How many each host has.
     grouped: usize,
-    /// By agent ID, the run that had leave when the sweep began.
-    pub with_leave: Arc<Vec<u32>>,
-    /// The same as it is now. A run that has been given leave since still names itself.
-    pub with_leave_now: Arc<Vec<u32>>,
-    /// See [`crate::Querier::set_runs_of_backup`].
-    pub runs_of_backup: Option<Arc<Vec<Option<u32>>>>,
+    pub leave: Leave,
     /// The hosts that were heard from another run, and that run.
     other_runs: Arc<BTreeMap<AgentId, u32>>,
 }
@@ -68,6 +65,8 @@ pub struct Opened {
     marked: u64,
     hosts: Vec<(u8, AgentId)>,
     findings: Findings,
+    /// The seats that each query's samples might take, once it has been [sifted](Self::sift).
+    candidates: Option<ByQuery>,
     /// In the order of `hosts`, each of which has as many.
     fingerprints: Vec<Fingerprint>,
     other_runs: Vec<(AgentId, u32)>,
@@ -77,16 +76,16 @@ impl Opened {
     /// Leaves out the hosts that were `heard` before. `None` unless every receipt in the aggregate
     /// is its host's own, for this sweep. A run without leave fails what it does not match.
     pub fn new(
-        known: &Receipts,
+        (topology, leave): (&Topology, &Leave),
         sweep: &SignedSweep,
         (part, heard): (usize, Seats),
         aggregate: &Aggregate,
     ) -> Option<Self> {
-        let (topology, queries) = (&known.topology, sweep.sweep.queries());
+        let queries = sweep.sweep.queries();
         (aggregate.seats() - topology.parts[part].seats).is_empty().then_some(())?;
         let with_key = |(seat, text)| {
             let (agent, key) = *topology.host(part, seat);
-            let run = aggregate.run_of(seat).unwrap_or_else(|| known.run_with_leave(agent));
+            let run = aggregate.run_of(seat).unwrap_or_else(|| leave.run(agent));
             (seat, (agent, run, key.of_run(run)), text)
         };
         let receipts = Vec::from_iter(aggregate.iter().map(with_key));
@@ -114,10 +113,10 @@ impl Opened {
                     verdicts = (0..queries).map(|_| Verdict::Error).collect();
                 }
             }
-            if run != known.run_with_leave(agent) {
+            if run != leave.run(agent) {
                 other_runs.push((agent, run));
             }
-            if !known.is_with_leave(agent, run) && !known.may_have_lost_leave_of(agent) {
+            if !leave.is_with(agent, run) && !leave.may_be_lost(agent) {
                 let doubted = |it| if it == Verdict::NoMatch { Verdict::Error } else { it };
                 verdicts = (0..queries).map(|query| doubted(verdicts.get(query))).collect();
             }
@@ -135,6 +134,7 @@ impl Opened {
             marked,
             hosts,
             findings,
+            candidates: None,
             fingerprints,
             other_runs,
         })
@@ -158,6 +158,27 @@ impl Opened {
 
     pub fn matched(&self, query: usize) -> Seats {
         self.findings.matched.get(query)
+    }
+
+    /// Takes the seats that each query's samples might take. They will take no others.
+    pub fn sift(&mut self, candidates: impl Fn(&Self, usize) -> Seats, queries: usize) {
+        let mut all = ByQuery::default();
+        for query in 0..queries {
+            let seats = candidates(self, query);
+            if !seats.is_empty() {
+                *all.of(query) = seats;
+            }
+        }
+        self.candidates = Some(all);
+    }
+
+    pub fn candidates(&self, query: usize) -> Seats {
+        self.candidates.as_ref().map_or(self.seats, |it| it.get(query))
+    }
+
+    /// How many hosts it has.
+    pub fn len(&self) -> usize {
+        self.hosts.len()
     }
 
     /// Each host, and whether it matches the query.
@@ -241,9 +262,7 @@ impl Receipts {
             findings: topology.parts.iter().map(|_| Arc::default()).collect(),
             fingerprints: Vec::new(),
             grouped: 0,
-            with_leave: Arc::default(),
-            with_leave_now: Arc::default(),
-            runs_of_backup: None,
+            leave: Leave::default(),
             other_runs: Arc::default(),
             topology,
         };
@@ -272,31 +291,22 @@ impl Receipts {
         (0..self.heard.len()).flat_map(of)
     }
 
-    pub fn with_runs(self, with_leave: Arc<Vec<u32>>) -> Self {
-        Self { with_leave, ..self }
+    pub fn with_runs(self, at_start: Arc<Vec<u32>>) -> Self {
+        Self { leave: Leave { at_start, ..self.leave }, ..self }
     }
 
-    fn run_with_leave(&self, agent: AgentId) -> u32 {
-        self.with_leave.get(agent.index()).copied().unwrap_or(0)
-    }
-
-    fn is_with_leave(&self, agent: AgentId, run: u32) -> bool {
-        run == self.run_with_leave(agent) || self.with_leave_now.get(agent.index()) == Some(&run)
-    }
-
-    /// Whether the ledger was restored, and has had no notice from this host since.
-    pub fn may_have_lost_leave_of(&self, agent: AgentId) -> bool {
-        let of_backup = |runs: &Arc<Vec<_>>| runs.get(agent.index()).copied().unwrap_or(Some(0));
-        self.runs_of_backup.as_ref().and_then(of_backup) == Some(self.run_with_leave(agent))
+    /// Checks and decrypts an aggregate. See [`Opened::new`].
+    pub fn open(&self, sweep: &SignedSweep, part: usize, aggregate: &Aggregate) -> Option<Opened> {
+        Opened::new((&self.topology, &self.leave), sweep, (part, self.heard[part]), aggregate)
     }
 
     /// The run that was heard, or else the one that has leave.
     pub fn run(&self, agent: AgentId) -> u32 {
-        self.other_runs.get(&agent).copied().unwrap_or_else(|| self.run_with_leave(agent))
+        self.other_runs.get(&agent).copied().unwrap_or_else(|| self.leave.run(agent))
     }
 
     pub fn has_leave(&self, agent: AgentId) -> bool {
-        self.is_with_leave(agent, self.run(agent))
+        self.leave.is_with(agent, self.run(agent))
     }
 
     /// The hosts that were heard from another run than had leave when the sweep began.

@@ -32,8 +32,7 @@ impl Runs {
     ) {
         // Each is judged once, since a run that has leave now will lack it after its handover.
         let new = receipts.with_other_runs().filter(|&it| runs_noted.insert(it));
-        let strays =
-            new.filter(|&it| !receipts.has_leave(it) && !receipts.may_have_lost_leave_of(it));
+        let strays = new.filter(|&it| !receipts.has_leave(it) && !receipts.leave.may_be_lost(it));
         for agent in strays {
             let latest = self.strays.entry((agent, receipts.run(agent))).or_insert(started_at);
             *latest = (*latest).max(started_at);
@@ -47,7 +46,7 @@ impl Querier {
     pub fn set_runs(&mut self, with_leave: Arc<Vec<u32>>) {
         if !Arc::ptr_eq(&self.fleet.runs.with_leave, &with_leave) {
             for sweep in self.sweeps.iter_mut().chain(&mut self.closed) {
-                Arc::make_mut(&mut sweep.receipts).with_leave_now = Arc::clone(&with_leave);
+                Arc::make_mut(&mut sweep.receipts).leave.now = Arc::clone(&with_leave);
             }
         }
         self.fleet.runs.with_leave = with_leave;

@@ -14,7 +14,7 @@ impl Collected {
 
     /// By agent ID, the runs that the sweep took to have leave.
     pub fn runs_with_leave(&self) -> Arc<Vec<u32>> {
-        Arc::clone(&self.receipts.with_leave)
+        Arc::clone(&self.receipts.leave.at_start)
     }
 
     pub fn registry_version(&self) -> u32 {

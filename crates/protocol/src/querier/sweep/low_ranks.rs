@@ -1,7 +1,7 @@
 //! Ranks the whole fleet for a query while its first orders are still on their way.
 //!
 //! A sample soon fills, and then takes only hosts of very low rank. Knowing which those are, the
-//! querier's own thread need not rank the others. The sample is the same whether or not this is done in time.
+//! threads that open receipts need not rank the others. The sample is the same whether or not this is done in time.
 
 use std::sync::Arc;
 
@@ -22,8 +22,8 @@ const LOW: Cutoff = Cutoff(u64::MAX / 32);
 pub enum LowRanks {
     #[default]
     Unknown,
-    Coming(Pending<Vec<Seats>>),
-    Known(Vec<Seats>),
+    Coming(Pending<Arc<[Seats]>>),
+    Known(Arc<[Seats]>),
 }
 
 impl LowRanks {
@@ -41,19 +41,47 @@ impl LowRanks {
 
     /// By part, all the seats that rank under some cutoff.
     pub fn known(&self) -> Option<(Cutoff, Vec<Seats>)> {
-        if let Self::Known(low) = self { Some((LOW, low.clone())) } else { None }
+        if let Self::Known(low) = self { Some((LOW, low.to_vec())) } else { None }
     }
 
-    /// Those of a part's `seats` that `sketch` could still take.
-    pub fn candidates(&self, sketch: &Sketch, part: usize, seats: Seats) -> Seats {
-        match self {
-            Self::Known(low) if sketch.cutoff() <= LOW => seats & low[part],
-            _ => seats,
-        }
+    pub fn sieve(&self, matches: &Sketch, others: &Sketch) -> Sieve {
+        let low = if let Self::Known(low) = self { Some(Arc::clone(low)) } else { None };
+        Sieve { key: matches.key, of_matches: matches.cutoff(), of_others: others.cutoff(), low }
     }
 }
 
-fn find(key: &RankKey, topology: &Topology) -> Vec<Seats> {
+/// Tells another thread which hosts a query's samples might still take. Their cutoffs only fall, so it
+/// may be out of date.
+pub struct Sieve {
+    key: RankKey,
+    of_matches: Cutoff,
+    of_others: Cutoff,
+    low: Option<Arc<[Seats]>>,
+}
+
+impl Sieve {
+    /// Those of a part's `seats`, of which some have `matched`.
+    pub fn candidates(
+        &self,
+        topology: &Topology,
+        part: usize,
+        seats: Seats,
+        matched: Seats,
+    ) -> Seats {
+        let under = |cutoff: Cutoff, seats: Seats| {
+            let seats = match &self.low {
+                _ if cutoff == Cutoff::ALL || seats.is_empty() => return seats,
+                Some(low) if cutoff <= LOW => seats & low[part],
+                _ => seats,
+            };
+            let rank = |seat| Rank::of(&self.key, topology.host(part, seat).0);
+            seats.iter().filter(|&seat| cutoff.covers(rank(seat))).collect()
+        };
+        under(self.of_matches, matched) | under(self.of_others, seats - matched)
+    }
+}
+
+fn find(key: &RankKey, topology: &Topology) -> Arc<[Seats]> {
     let parts = topology.parts.iter().map(|part| {
         let hosts = part.seats.iter().zip(&topology.hosts[part.first..]);
         hosts.filter(|(_, host)| LOW.covers(Rank::of(key, host.0))).map(|it| it.0).collect()
@@ -76,15 +104,25 @@ mod tests {
             registry.add_agent(format!("h{n}"), "west".into(), stores[n % 50], fleet.public());
         }
         let topology = Topology::new(&fleet, registry.into(), None);
-        let [all, few] = [LowRanks::Unknown, LowRanks::Known(find(&key, &topology))].map(|low| {
-            let (mut sketch, mut ranked) = (Sketch::new(key, Sketch::NON_MATCHES), 0);
+        let sample = |low: Option<LowRanks>| {
+            let (mut sketches, mut offered) =
+                ([Sketch::MATCHES, Sketch::NON_MATCHES].map(|it| Sketch::new(key, it)), 0);
             for (at, part) in topology.parts.iter().enumerate() {
-                let seats = low.candidates(&sketch, at, part.seats);
-                ranked += seats.len();
-                topology.agents(at, seats).for_each(|it| sketch.insert(it));
+                let matched = Seats::from_iter(part.seats.iter().step_by(4));
+                let sieve = low.as_ref().map(|it| it.sieve(&sketches[0], &sketches[1]));
+                let seats = sieve
+                    .map_or(part.seats, |it| it.candidates(&topology, at, part.seats, matched));
+                offered += seats.len();
+                for (sketch, own) in sketches.iter_mut().zip([seats & matched, seats - matched]) {
+                    topology.agents(at, own).for_each(|it| sketch.insert(it));
+                }
             }
-            (sketch, ranked)
-        });
-        assert!(all.0 == few.0 && few.1 * 4 < all.1, "{} of {}", few.1, all.1);
+            (sketches, offered)
+        };
+        let all = sample(None);
+        for low in [LowRanks::Unknown, LowRanks::Known(find(&key, &topology))] {
+            let few = sample(Some(low));
+            assert!(all.0 == few.0 && few.1 * 4 < all.1, "{} of {}", few.1, all.1);
+        }
     }
 }

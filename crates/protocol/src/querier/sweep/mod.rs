@@ -10,6 +10,7 @@ mod canaries;
 mod carriers;
 mod closing;
 mod direct;
+mod direct_witnesses;
 mod flow;
 mod hiding;
 mod lag;
@@ -48,6 +49,7 @@ use tallyproof_sketch::{HostCounts, QueryMask, Serial};
 use self::{
     agenda::Agenda,
     direct::Direct,
+    direct_witnesses::DirectWitnesses,
     flow::{Flow, Outlook},
     hiding::Surge,
     lag::Lag,
@@ -102,6 +104,7 @@ pub struct OpenSweep {
     arrivals: Arrivals,
     pub reports: Reports,
     pub direct: Direct,
+    direct_witnesses: DirectWitnesses,
     texts: Texts,
     /// One for each answered query whose late record is still open.
     pub listeners: Vec<Listener>,
@@ -241,6 +244,7 @@ impl OpenSweep {
                 counts.most_tolerated(settings.into()) as usize,
                 flows.len(),
             ),
+            direct_witnesses: DirectWitnesses::default(),
             texts: Texts::default(),
             listeners: Vec::new(),
             receipts: Arc::new(receipts),

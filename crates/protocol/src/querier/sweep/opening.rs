@@ -6,12 +6,13 @@ use std::{
     time::Duration,
 };
 
-use super::{Flow, Opened, Presence, Receipts, carriers::Carriers};
+use super::{Flow, OpenQuery, Opened, Presence, Receipts, carriers::Carriers, low_ranks::Sieve};
 use crate::{
     Time,
     querier::{
-        Cores,
+        Cores, Scope, Topology,
         cores::{Pending, Urgency},
+        receipts::Leave,
     },
     tuning::TUNING,
     wire::{Aggregate, Packed, Readings, Route, Seats, SignedSweep},
@@ -38,6 +39,25 @@ pub struct Arrivals {
     busy: BTreeSet<usize>,
 }
 
+/// All that another thread needs of a sweep. If it held the receipts, they would be copied at every tick.
+struct Opener {
+    sweep: SignedSweep,
+    topology: Arc<Topology>,
+    leave: Leave,
+    /// By query.
+    sieves: Vec<Option<(Sieve, Arc<Scope>)>>,
+}
+
+/// A sweep's receipts so far, the sweep itself, and its queries.
+type Sweep<'a> = (&'a Receipts, &'a SignedSweep, &'a [OpenQuery]);
+
+struct ClosedPart {
+    part: usize,
+    known: [Seats; 2],
+    arrivals: Vec<Arrival>,
+    carriers: Carriers,
+}
+
 struct OpenedPart {
     part: usize,
     /// What [`known`] gave when it was opened.
@@ -62,22 +82,16 @@ impl Arrivals {
     }
 
     /// Has other threads open what is waiting, unless that is little. A later [`Self::open`] takes the results.
-    pub fn hand_over(
-        &mut self,
-        since: Time,
-        flows: &[Flow],
-        (receipts, sweep): (&Arc<Receipts>, &SignedSweep),
-        cores: &Cores,
-    ) {
+    pub fn hand_over(&mut self, since: Time, flows: &[Flow], sweep: Sweep<'_>, cores: &Cores) {
         if !cores.has_background() || self.waiting.len() < PARTS_PER_JOB {
             return;
         }
-        let mut parts = self.take_waiting(flows);
-        self.busy.extend(parts.iter().map(|it| it.0));
+        let (mut parts, opener) = (self.take_waiting(flows, sweep.0), Arc::new(Opener::new(sweep)));
+        self.busy.extend(parts.iter().map(|it| it.part));
         while !parts.is_empty() {
             let some = parts.split_off(parts.len().saturating_sub(PARTS_PER_JOB));
-            let (receipts, sweep) = (Arc::clone(receipts), sweep.clone());
-            let job = move || some.into_iter().map(|it| open(it, &receipts, &sweep)).collect();
+            let opener = Arc::clone(&opener);
+            let job = move || some.into_iter().map(|it| opener.open(it)).collect();
             self.jobs.push((since, cores.start(Urgency::First, job)));
         }
     }
@@ -88,7 +102,7 @@ impl Arrivals {
         &mut self,
         now: Time,
         flows: &mut [Flow],
-        (receipts, sweep): (&Receipts, &SignedSweep),
+        sweep @ (receipts, ..): Sweep<'_>,
         cores: &Cores,
     ) -> Vec<(Arrival, Opened)> {
         let mut ended = Vec::new();
@@ -101,11 +115,14 @@ impl Arrivals {
                 self.waiting.entry(*part).or_default().splice(..0, news.drain(..).map(|it| it.0));
             }
         }
-        let waiting = self.take_waiting(flows);
+        let waiting = self.take_waiting(flows, receipts);
         ended.iter().for_each(|it| _ = self.busy.remove(&it.part));
         let is_little = waiting.len() < PARTS_PER_JOB || !ended.is_empty();
         let cores = if is_little { &Cores::default() } else { cores };
-        ended.extend(cores.map(waiting, |it| open(it, receipts, sweep)));
+        if !waiting.is_empty() {
+            let opener = Opener::new(sweep);
+            ended.extend(cores.map(waiting, |it| opener.open(it)));
+        }
         for OpenedPart { part, spoiled, .. } in &ended {
             for (route, seats) in spoiled {
                 flows[*part].carriers.spoil(route);
@@ -115,9 +132,13 @@ impl Arrivals {
         ended.into_iter().flat_map(|it| it.news).collect()
     }
 
-    fn take_waiting(&mut self, flows: &[Flow]) -> Vec<(usize, Vec<Arrival>, Carriers)> {
+    fn take_waiting(&mut self, flows: &[Flow], receipts: &Receipts) -> Vec<ClosedPart> {
         let free = self.waiting.extract_if(.., |part, _| !self.busy.contains(part));
-        free.map(|(part, arrivals)| (part, arrivals, flows[part].carriers.clone())).collect()
+        let closed = |(part, arrivals): (usize, _)| {
+            let (known, carriers) = (known(receipts, part), flows[part].carriers.clone());
+            ClosedPart { part, known, arrivals, carriers }
+        };
+        free.map(closed).collect()
     }
 }
 
@@ -127,30 +148,46 @@ fn known(receipts: &Receipts, part: usize) -> [Seats; 2] {
     [heard, heard - receipts.bypassed[part]]
 }
 
-/// Finds the new receipts among one part's arrivals. A host's first receipt stands.
-///
-/// An aggregate with a wrong tag is treated as lost. No relay is blamed, since an agent can spoil an
-/// aggregate as well as a relay can.
-fn open(
-    (part, arrivals, mut carriers): (usize, Vec<Arrival>, Carriers),
-    receipts: &Receipts,
-    sweep: &SignedSweep,
-) -> OpenedPart {
-    let (known, mut spoiled) = (known(receipts, part), Vec::new());
-    let [mut heard, mut brought] = known;
-    let open_one = |arrival: Arrival| {
-        let (seats, route) = (arrival.aggregate.seats, &arrival.route);
-        (!(seats - brought).is_empty() && (seats.len() == 1 || carriers.may_fold(route)))
-            .then_some(())?;
-        let aggregate = Aggregate::try_from(arrival.aggregate.clone()).ok()?;
-        let Some(new) = Opened::new(receipts, sweep, (part, heard), &aggregate) else {
-            carriers.spoil(route);
-            spoiled.push((arrival.route, seats));
-            return None;
+impl Opener {
+    fn new((receipts, sweep, queries): Sweep<'_>) -> Self {
+        let (topology, leave) = (Arc::clone(&receipts.topology), receipts.leave.clone());
+        Self {
+            sweep: sweep.clone(),
+            topology,
+            leave,
+            sieves: queries.iter().map(OpenQuery::sieve).collect(),
+        }
+    }
+
+    fn candidates(&self, new: &Opened, query: usize) -> Seats {
+        let Some((sieve, scope)) = &self.sieves[query] else { return Seats::default() };
+        // As they will be once the query has vetted them.
+        let matched = new.matched(query) & scope.could_match[new.part];
+        sieve.candidates(&self.topology, new.part, new.seats, matched)
+    }
+
+    /// Finds the new receipts among one part's arrivals. A host's first receipt stands.
+    ///
+    /// An aggregate with a wrong tag is treated as lost. No relay is blamed, since an agent can spoil an
+    /// aggregate as well as a relay can.
+    fn open(&self, ClosedPart { part, known, arrivals, mut carriers }: ClosedPart) -> OpenedPart {
+        let (keys, mut spoiled) = ((&*self.topology, &self.leave), Vec::new());
+        let [mut heard, mut brought] = known;
+        let open_one = |arrival: Arrival| {
+            let (seats, route) = (arrival.aggregate.seats, &arrival.route);
+            (!(seats - brought).is_empty() && (seats.len() == 1 || carriers.may_fold(route)))
+                .then_some(())?;
+            let aggregate = Aggregate::try_from(arrival.aggregate.clone()).ok()?;
+            let Some(mut new) = Opened::new(keys, &self.sweep, (part, heard), &aggregate) else {
+                carriers.spoil(route);
+                spoiled.push((arrival.route, seats));
+                return None;
+            };
+            new.sift(|new, query| self.candidates(new, query), self.sieves.len());
+            (heard, brought) = (heard | seats, brought | seats);
+            Some((arrival, new))
         };
-        (heard, brought) = (heard | seats, brought | seats);
-        Some((arrival, new))
-    };
-    let news = arrivals.into_iter().filter_map(open_one).collect();
-    OpenedPart { part, known, news, spoiled }
+        let news = arrivals.into_iter().filter_map(open_one).collect();
+        OpenedPart { part, known, news, spoiled }
+    }
 }

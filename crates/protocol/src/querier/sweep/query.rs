@@ -9,11 +9,16 @@ use tallyproof_sketch::{
     Checked, Cutoff, Digest, Opening, Query, Rank, Sketch, Verdict, WaitedFor, Witness,
 };
 
-use super::{Opened, Receipts, low_ranks::LowRanks, summons::Summons, texts::Groups};
+use super::{
+    Opened, Receipts,
+    low_ranks::{LowRanks, Sieve},
+    summons::Summons,
+    texts::Groups,
+};
 use crate::{
     Time,
     querier::{
-        Topology,
+        Scope, Topology,
         blame::Shown,
         coverage::{Asked, Sampled},
         queue::{MAX_CALLERS, Request},
@@ -145,19 +150,25 @@ impl OpenQuery {
         }
     }
 
+    /// `None` once it takes no more receipts.
+    pub(super) fn sieve(&self) -> Option<(Sieve, Arc<Scope>)> {
+        let sieve = || self.low_ranks.sieve(&self.sketch, &self.complement);
+        (!self.is_answered).then(|| (sieve(), Arc::clone(&self.request.scope)))
+    }
+
     pub fn take_receipts(&mut self, new: &Opened) {
-        let matched = new.matched(self.index);
-        self.matched += matched.len() as u32;
-        for (sketch, summons, seats) in [
-            (&mut self.sketch, &mut self.of_matches, matched),
-            (&mut self.complement, &mut self.of_others, new.seats - matched),
-        ] {
-            summons.heard += seats.len();
-            for agent in new.agents(self.low_ranks.candidates(sketch, new.part, seats)) {
-                summons.offer(sketch, agent, || {
-                    self.witnesses.get(&agent).is_some_and(Slot::is_filled)
-                });
-            }
+        let (matched, candidates) = (new.matched(self.index), new.candidates(self.index));
+        let matches = matched.len();
+        self.matched += matches as u32;
+        self.of_matches.heard += matches;
+        self.of_others.heard += new.len() - matches;
+        for (seat, agent) in candidates.iter().zip(new.agents(candidates)) {
+            let (sketch, summons) = match matched.contains(seat) {
+                true => (&mut self.sketch, &mut self.of_matches),
+                false => (&mut self.complement, &mut self.of_others),
+            };
+            summons
+                .offer(sketch, agent, || self.witnesses.get(&agent).is_some_and(Slot::is_filled));
         }
         if let Some(groups) = &mut self.groups {
             let all = new.fingerprints(self.index, groups.named.slot);

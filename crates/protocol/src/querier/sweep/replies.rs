@@ -65,7 +65,7 @@ impl OpenSweep {
     ) {
         replies.retain(|reply| matches!(reply.content, Content::Receipts { .. }));
         self.take(at, top, replies);
-        let of = (&*self.receipts, &self.signed);
+        let of = (&*self.receipts, &self.signed, &self.queries[..]);
         for (arrival, new) in self.arrivals.open(at, &mut self.flows, of, &Cores::default()) {
             self.note_lag(at, &new, fleet);
             if at - self.started_at < TEACHES_FOR || self.is_lagging() {
@@ -78,12 +78,12 @@ impl OpenSweep {
 
     /// Checks all that has come since the last call, and tells the flows and the queries.
     pub fn check_replies(&mut self, now: Time, fleet: &mut FleetState, cores: &Cores) {
+        let of = (&*self.receipts, &self.signed, &self.queries[..]);
         if self.tick > TICK && now - self.started_at < TUNING.sweep_lifetime {
             let last_tick = Time::from(self.tick_at - self.tick.into());
-            self.arrivals.hand_over(last_tick, &self.flows, (&self.receipts, &self.signed), cores);
+            self.arrivals.hand_over(last_tick, &self.flows, of, cores);
         }
-        let mut opened =
-            self.arrivals.open(now, &mut self.flows, (&self.receipts, &self.signed), cores);
+        let mut opened = self.arrivals.open(now, &mut self.flows, of, cores);
         for (_, new) in &mut opened {
             self.queries.iter_mut().for_each(|query| query.vet(new));
         }
@@ -94,7 +94,21 @@ impl OpenSweep {
 
         for query in self.queries.iter_mut().filter(|it| !it.is_answered) {
             query.low_ranks.advance(query.sketch.key, &self.receipts.topology, cores);
-            opened.iter().for_each(|(_, new)| query.take_receipts(new));
+        }
+        for (_, new) in &opened {
+            let open = self.queries.iter_mut().filter(|it| !it.is_answered);
+            open.for_each(|query| query.take_receipts(new));
+        }
+
+        let topology = &*self.receipts.topology;
+        for (at, query, witness) in
+            self.direct_witnesses.check(&mut self.queries, &topology.registry, cores)
+        {
+            if self.queries[query].insert(at, witness, topology).is_some()
+                && let Some(place) = topology.place(witness.agent)
+            {
+                self.flows[place.part as usize].testimony.strike_off(place.seat, query);
+            }
         }
 
         let witnesses = self.reports.check(now, &mut self.queries, &self.receipts, cores);
