@@ -194,7 +194,7 @@ impl Querier {
         let mut sweep =
             OpenSweep::new(now, (serial, behind, requests), topology, &self.fleet, &mut self.rng);
 
-        Arc::make_mut(&mut sweep.receipts).runs_of_backup = self.fleet.runs.of_backup.clone();
+        Arc::make_mut(&mut sweep.receipts).leave.of_backup = self.fleet.runs.of_backup.clone();
         self.sweeps.push(sweep);
         self.started_at = now;
         let open = Vec::from_iter(self.sweeps.iter_mut().filter(|it| !it.is_answered()));

@@ -11,7 +11,7 @@ use tallyproof_registry::AgentId;
 use tallyproof_sketch::{DirectPath, Sketch, Witness};
 
 use super::{
-    Flow, OpenQuery, OpenSweep, Opened, Presence, Receipts, by_part::ByPart, canaries::Canaries,
+    Flow, OpenQuery, OpenSweep, Presence, Receipts, by_part::ByPart, canaries::Canaries,
     replies::TEACHES_FOR,
 };
 use crate::{
@@ -539,16 +539,10 @@ impl OpenSweep {
                 None
             }
             &FromAgent::Witness { query: index, seal, signature, .. } => {
-                let query = self
-                    .queries
-                    .get_mut(usize::from(index))
-                    .filter(|it| it.was_requested(agent))?;
+                self.queries.get(usize::from(index)).filter(|it| it.was_requested(agent))?;
                 asked.checked.insert((seat, index)).then_some(())?;
-                let witness = Witness { agent, seal, signature };
-                let witness = witness.check(&query.digest, &topology.registry.agent_key(agent)?)?;
-                query
-                    .insert(now, witness, &topology)
-                    .map(|_| self.flows[part].testimony.strike_off(seat, index.into()))
+                self.direct_witnesses.push(now, index.into(), Witness { agent, seal, signature });
+                Some(())
             }
             _ => None,
         }
@@ -566,8 +560,7 @@ impl OpenSweep {
         let (asked, heard) =
             (self.direct.asked.get_mut(part)?, self.receipts.seats(part, Presence::Heard));
         (!(aggregate.seats() - heard).is_empty()).then_some(())?;
-        let Some(mut new) = Opened::new(&self.receipts, &self.signed, (part, heard), aggregate)
-        else {
+        let Some(mut new) = self.receipts.open(&self.signed, part, aggregate) else {
             asked.method = Method::Singly;
             asked.note_running(now, aggregate.seats() - heard);
             return None;
