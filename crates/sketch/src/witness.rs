@@ -63,20 +63,6 @@ impl std::ops::Deref for Checked {
         &self.0
     }
 }
-<<<<<<< Updated upstream
-||||||| Stash base
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Verdict {
-    NoMatch = 0,
-    Match = 1,
-    /// The expression failed on this host, which therefore does not match.
-    Error = 2,
-    /// The host does not have a list that the question reads. It is one of the failed.
-    Lacking = 3,
-}
-=======
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -94,7 +80,7 @@ mod tests {
     use tallyproof_registry::{Bytes, SecretKey};
 
     use super::*;
-    use crate::Opening;
+    use crate::{Opening, Verdict};
 
     #[test]
     fn a_false_witness_costs_no_other_that_is_checked_with_it() {
@@ -113,4 +99,3 @@ mod tests {
         assert_eq!(valid(&all), [Some(0), None, Some(2)]);
     }
 }
->>>>>>> Stashed changes
