@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use super::{Flow, OpenQuery, Opened, Presence, Receipts, carriers::Carriers, low_ranks::Sieve};
+use super::{Flow, Opened, Presence, Receipts, carriers::Carriers, low_ranks::Sieve};
 use crate::{
     Time,
     querier::{
@@ -44,12 +44,14 @@ struct Opener {
     sweep: SignedSweep,
     topology: Arc<Topology>,
     leave: Leave,
-    /// By query.
-    sieves: Vec<Option<(Sieve, Arc<Scope>)>>,
+    sieves: Sieves,
 }
 
-/// A sweep's receipts so far, the sweep itself, and its queries.
-type Sweep<'a> = (&'a Receipts, &'a SignedSweep, &'a [OpenQuery]);
+/// By query, unless that takes no more receipts.
+type Sieves = Vec<Option<(Sieve, Arc<Scope>)>>;
+
+/// A sweep's receipts so far, the sweep itself, and what makes its queries' sieves.
+type Sweep<'a> = (&'a Receipts, &'a SignedSweep, &'a dyn Fn() -> Sieves);
 
 struct ClosedPart {
     part: usize,
@@ -149,14 +151,9 @@ fn known(receipts: &Receipts, part: usize) -> [Seats; 2] {
 }
 
 impl Opener {
-    fn new((receipts, sweep, queries): Sweep<'_>) -> Self {
+    fn new((receipts, sweep, sieves): Sweep<'_>) -> Self {
         let (topology, leave) = (Arc::clone(&receipts.topology), receipts.leave.clone());
-        Self {
-            sweep: sweep.clone(),
-            topology,
-            leave,
-            sieves: queries.iter().map(OpenQuery::sieve).collect(),
-        }
+        Self { sweep: sweep.clone(), topology, leave, sieves: sieves() }
     }
 
     fn candidates(&self, new: &Opened, query: usize) -> Seats {

@@ -65,7 +65,7 @@ impl OpenSweep {
     ) {
         replies.retain(|reply| matches!(reply.content, Content::Receipts { .. }));
         self.take(at, top, replies);
-        let of = (&*self.receipts, &self.signed, &self.queries[..]);
+        let of = (&*self.receipts, &self.signed, &Vec::new as _);
         for (arrival, new) in self.arrivals.open(at, &mut self.flows, of, &Cores::default()) {
             self.note_lag(at, &new, fleet);
             if at - self.started_at < TEACHES_FOR || self.is_lagging() {
@@ -78,7 +78,8 @@ impl OpenSweep {
 
     /// Checks all that has come since the last call, and tells the flows and the queries.
     pub fn check_replies(&mut self, now: Time, fleet: &mut FleetState, cores: &Cores) {
-        let of = (&*self.receipts, &self.signed, &self.queries[..]);
+        let sieves = || self.queries.iter().map(|it| it.sieve()).collect();
+        let of = (&*self.receipts, &self.signed, &sieves as _);
         if self.tick > TICK && now - self.started_at < TUNING.sweep_lifetime {
             let last_tick = Time::from(self.tick_at - self.tick.into());
             self.arrivals.hand_over(last_tick, &self.flows, of, cores);
