@@ -33,6 +33,7 @@ pub mod signed_request;
 pub mod stream;
 pub mod tls;
 pub mod token;
+mod tone;
 pub mod tunnel;
 pub mod why;
 

@@ -1,12 +1,15 @@
 //! The account of one sweep: who was heard, and what each said.
 
+mod findings;
+mod leave;
+
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use tallyproof_registry::{AgentId, StoreId};
-use tallyproof_sketch::{
-    Fingerprint, HostCounts, HostSets, QueryMask, ReceiptKey, Verdict, Verdicts,
-};
+use tallyproof_sketch::{Fingerprint, HostCounts, HostSets, QueryMask, ReceiptKey, Verdict};
 
+use self::findings::{ByQuery, Findings};
+pub use self::leave::Leave;
 use crate::{
     Time,
     querier::{Topology, topology::Place},
@@ -32,7 +35,7 @@ pub struct Receipts {
     /// That of this sweep.
     form: Form,
     /// The hosts that have given notice of being off, before the sweep or while unheard in it, by part.
-    pub noticed: Vec<Seats>,
+    noticed: Vec<Seats>,
     /// The hosts that were away, and those that were cut off, when the sweep began, indexed by part.
     away: Vec<Seats>,
     pub cut_off: Vec<Seats>,
@@ -42,29 +45,17 @@ pub struct Receipts {
     returned: Vec<Seats>,
     /// The hosts that one query did not wait for, indexed by part. See [`Self::excuse`].
     excused: Vec<Seats>,
-    /// By part, and then by query. Copies of the receipts share the parts that they leave unchanged.
-    findings: Vec<Arc<Vec<Findings>>>,
+    /// Of the whole fleet. [`Self::change`] keeps them current.
+    counts: HostCounts,
+    /// By part. Copies of the receipts share the parts that they leave unchanged.
+    findings: Vec<Arc<Findings>>,
     /// By part, then by seat, and then by grouped query. Empty if the sweep has none.
     fingerprints: Vec<Arc<Vec<Fingerprint>>>,
     /// How many each host has.
     grouped: usize,
-    /// By agent ID, the run that had leave when the sweep began.
-    pub with_leave: Arc<Vec<u32>>,
-    /// The same as it is now. A run that has been given leave since still names itself.
-    pub with_leave_now: Arc<Vec<u32>>,
-    /// See [`crate::Querier::set_runs_of_backup`].
-    pub runs_of_backup: Option<Arc<Vec<Option<u32>>>>,
+    pub leave: Leave,
     /// The hosts that were heard from another run, and that run.
     other_runs: Arc<BTreeMap<AgentId, u32>>,
-}
-
-/// The hosts of one part that said anything but `NoMatch` to one query.
-#[derive(Clone, Copy, Default)]
-struct Findings {
-    matched: Seats,
-    failed: Seats,
-    /// Those of `failed` that lack a list.
-    lacking: Seats,
 }
 
 /// Receipts of one part that have been checked and decrypted.
@@ -75,8 +66,9 @@ pub struct Opened {
     old: Seats,
     marked: u64,
     hosts: Vec<(u8, AgentId)>,
-    /// By query.
-    findings: Vec<Findings>,
+    findings: Findings,
+    /// The seats that each query's samples might take, once it has been [sifted](Self::sift).
+    candidates: Option<ByQuery>,
     /// In the order of `hosts`, each of which has as many.
     fingerprints: Vec<Fingerprint>,
     other_runs: Vec<(AgentId, u32)>,
@@ -86,16 +78,16 @@ impl Opened {
     /// Leaves out the hosts that were `heard` before. `None` unless every receipt in the aggregate
     /// is its host's own, for this sweep. A run without leave fails what it does not match.
     pub fn new(
-        known: &Receipts,
+        (topology, leave): (&Topology, &Leave),
         sweep: &SignedSweep,
         (part, heard): (usize, Seats),
         aggregate: &Aggregate,
     ) -> Option<Self> {
-        let (topology, queries) = (&known.topology, sweep.sweep.queries());
+        let queries = sweep.sweep.queries();
         (aggregate.seats() - topology.parts[part].seats).is_empty().then_some(())?;
         let with_key = |(seat, text)| {
             let (agent, key) = *topology.host(part, seat);
-            let run = aggregate.run_of(seat).unwrap_or_else(|| known.run_with_leave(agent));
+            let run = aggregate.run_of(seat).unwrap_or_else(|| leave.run(agent));
             (seat, (agent, run, key.of_run(run)), text)
         };
         let receipts = Vec::from_iter(aggregate.iter().map(with_key));
@@ -109,7 +101,8 @@ impl Opened {
         };
         receipts.iter().all(|it| words(it.2).contains(&it.2.fingerprints.len())).then_some(())?;
         let (mut fingerprints, mut old, mut marked) = (Vec::new(), Seats::default(), 0);
-        let (mut hosts, mut findings, mut other_runs) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut hosts, mut findings, mut other_runs) =
+            (Vec::with_capacity(receipts.len()), Findings::default(), Vec::new());
         for (seat, (agent, run, key), text) in
             receipts.into_iter().filter(|it| !heard.contains(it.0))
         {
@@ -122,14 +115,14 @@ impl Opened {
                     verdicts = (0..queries).map(|_| Verdict::Error).collect();
                 }
             }
-            if run != known.run_with_leave(agent) {
+            if run != leave.run(agent) {
                 other_runs.push((agent, run));
             }
-            if !known.is_with_leave(agent, run) && !known.may_have_lost_leave_of(agent) {
+            if !leave.is_with(agent, run) && !leave.may_be_lost(agent) {
                 let doubted = |it| if it == Verdict::NoMatch { Verdict::Error } else { it };
                 verdicts = (0..queries).map(|query| doubted(verdicts.get(query))).collect();
             }
-            note(&mut findings, seat, verdicts);
+            findings.note(seat, verdicts);
             hosts.push((seat, agent));
             fingerprints.extend(&*key.mask(&sweep.digest, agent, &text.fingerprints));
             // An agent that is too old has sent none, and zeros say so. Further words are verdicts.
@@ -143,6 +136,7 @@ impl Opened {
             marked,
             hosts,
             findings,
+            candidates: None,
             fingerprints,
             other_runs,
         })
@@ -150,15 +144,12 @@ impl Opened {
 
     /// Turns the matches of hosts that have none of these seats into failures, and returns them.
     pub fn fail_matches_outside(&mut self, query: usize, allowed: Seats) -> Vec<AgentId> {
-        let Some(Findings { matched, failed, .. }) = self.findings.get_mut(query) else {
-            return Vec::new();
-        };
-        let outside = *matched - allowed;
+        let outside = self.matched(query) - allowed;
         if outside.is_empty() {
             return Vec::new();
         }
-        *matched -= outside;
-        *failed |= outside;
+        *self.findings.matched.of(query) -= outside;
+        *self.findings.failed.of(query) |= outside;
         self.hosts.iter().filter(|it| outside.contains(it.0)).map(|it| it.1).collect()
     }
 
@@ -168,7 +159,28 @@ impl Opened {
     }
 
     pub fn matched(&self, query: usize) -> Seats {
-        self.findings.get(query).map_or(Seats::default(), |it| it.matched)
+        self.findings.matched.get(query)
+    }
+
+    /// Takes the seats that each query's samples might take. They will take no others.
+    pub fn sift(&mut self, candidates: impl Fn(&Self, usize) -> Seats, queries: usize) {
+        let mut all = ByQuery::default();
+        for query in 0..queries {
+            let seats = candidates(self, query);
+            if !seats.is_empty() {
+                *all.of(query) = seats;
+            }
+        }
+        self.candidates = Some(all);
+    }
+
+    pub fn candidates(&self, query: usize) -> Seats {
+        self.candidates.as_ref().map_or(self.seats, |it| it.get(query))
+    }
+
+    /// How many hosts it has.
+    pub fn len(&self) -> usize {
+        self.hosts.len()
     }
 
     /// Each host, and whether it matches the query.
@@ -236,7 +248,8 @@ impl Receipts {
             let seats = topology.seats_of(agents.iter().copied());
             Vec::from_iter(seats.iter().zip(&returned).map(|(&seats, &back)| seats - back))
         });
-        Self {
+        let mut new = Self {
+            counts: HostCounts::default(),
             heard: nobody.clone(),
             bypassed: nobody.clone(),
             unrelayed: nobody.clone(),
@@ -252,39 +265,51 @@ impl Receipts {
             findings: topology.parts.iter().map(|_| Arc::default()).collect(),
             fingerprints: Vec::new(),
             grouped: 0,
-            with_leave: Arc::default(),
-            with_leave_now: Arc::default(),
-            runs_of_backup: None,
+            leave: Leave::default(),
             other_runs: Arc::default(),
             topology,
-        }
+        };
+        new.recount();
+        new
     }
 
-    pub fn with_runs(self, with_leave: Arc<Vec<u32>>) -> Self {
-        Self { with_leave, ..self }
+    fn recount(&mut self) {
+        self.counts = self.counts_in(0..self.heard.len());
     }
 
-    fn run_with_leave(&self, agent: AgentId) -> u32 {
-        self.with_leave.get(agent.index()).copied().unwrap_or(0)
+    /// Makes a change to who is present in one part.
+    fn change(&mut self, part: usize, change: impl FnOnce(&mut Self)) {
+        self.counts -= self.counts_in(part..part + 1);
+        change(self);
+        self.counts += self.counts_in(part..part + 1);
     }
 
-    pub fn is_with_leave(&self, agent: AgentId, run: u32) -> bool {
-        run == self.run_with_leave(agent) || self.with_leave_now.get(agent.index()) == Some(&run)
+    pub fn take_notices(&mut self, part: usize, seats: Seats) {
+        self.change(part, |it| it.noticed[part] |= seats);
     }
 
-    /// Whether the ledger was restored, and has had no notice from this host since.
-    pub fn may_have_lost_leave_of(&self, agent: AgentId) -> bool {
-        let of_backup = |runs: &Arc<Vec<_>>| runs.get(agent.index()).copied().unwrap_or(Some(0));
-        self.runs_of_backup.as_ref().and_then(of_backup) == Some(self.run_with_leave(agent))
+    /// The hosts that were heard although they had given notice of being off.
+    pub fn back_on(&self) -> impl Iterator<Item = AgentId> {
+        let of = |part| self.topology.agents(part, self.noticed[part] & self.heard[part]);
+        (0..self.heard.len()).flat_map(of)
+    }
+
+    pub fn with_runs(self, at_start: Arc<Vec<u32>>) -> Self {
+        Self { leave: Leave { at_start, ..self.leave }, ..self }
+    }
+
+    /// Checks and decrypts an aggregate. See [`Opened::new`].
+    pub fn open(&self, sweep: &SignedSweep, part: usize, aggregate: &Aggregate) -> Option<Opened> {
+        Opened::new((&self.topology, &self.leave), sweep, (part, self.heard[part]), aggregate)
     }
 
     /// The run that was heard, or else the one that has leave.
     pub fn run(&self, agent: AgentId) -> u32 {
-        self.other_runs.get(&agent).copied().unwrap_or_else(|| self.run_with_leave(agent))
+        self.other_runs.get(&agent).copied().unwrap_or_else(|| self.leave.run(agent))
     }
 
     pub fn has_leave(&self, agent: AgentId) -> bool {
-        self.is_with_leave(agent, self.run(agent))
+        self.leave.is_with(agent, self.run(agent))
     }
 
     /// The hosts that were heard from another run than had leave when the sweep began.
@@ -297,14 +322,10 @@ impl Receipts {
     }
 
     pub fn insert(&mut self, new: &Opened) {
-        let findings = Arc::make_mut(&mut self.findings[new.part]);
-        findings.resize(findings.len().max(new.findings.len()), Findings::default());
-        for (known, new) in findings.iter_mut().zip(&new.findings) {
-            known.matched |= new.matched;
-            known.failed |= new.failed;
-            known.lacking |= new.lacking;
+        if !new.findings.is_empty() {
+            Arc::make_mut(&mut self.findings[new.part]).add(&new.findings);
         }
-        self.heard[new.part] |= new.seats;
+        self.change(new.part, |it| it.heard[new.part] |= new.seats);
         self.old[new.part] |= new.old;
         (self.marked, self.form) = (self.marked + new.marked, new.form);
         if let Some(&(last, _)) = new.hosts.last().filter(|_| new.grouped() > 0) {
@@ -372,24 +393,23 @@ impl Receipts {
     /// Makes these seats [`Presence::NotAsked`] where they would be unheard. Only for one query's
     /// own copy of the receipts.
     pub fn excuse(&mut self, part: usize, seats: Seats) {
-        self.excused[part] = seats;
+        self.change(part, |it| it.excused[part] = seats);
     }
 
     /// Forgets a host's receipt and its notice. Only for one query's own copy of the receipts.
     pub fn disregard(&mut self, agent: AgentId) {
         if let Some(Place { part, seat }) = self.topology.place(agent) {
-            let seat = Seats::from_iter([seat]);
-            self.heard[part as usize] -= seat;
-            self.noticed[part as usize] -= seat;
+            self.change(part as usize, |it| {
+                it.heard[part as usize] -= Seats::only(seat);
+                it.noticed[part as usize] -= Seats::only(seat);
+            });
         }
     }
 
     /// Turns a host's no into a failure. Only for one query's own copy of the receipts.
     pub fn fail(&mut self, agent: AgentId, query: usize) {
         if let Some(Place { part, seat }) = self.topology.place(agent) {
-            let findings = Arc::make_mut(&mut self.findings[part as usize]);
-            findings.resize(findings.len().max(query + 1), Findings::default());
-            findings[query].failed.insert(seat);
+            Arc::make_mut(&mut self.findings[part as usize]).failed.of(query).insert(seat);
         }
     }
 
@@ -400,6 +420,7 @@ impl Receipts {
             held.iter_mut().zip(kept).for_each(|(held, kept)| *held = *held & kept);
         }
         self.away.iter_mut().zip(&self.dormant).for_each(|(away, &dormant)| *away |= dormant);
+        self.recount();
     }
 
     /// A sweep treats these as [`Presence::Away`]. Every count leaves them out, as if they were no members.
@@ -442,26 +463,24 @@ impl Receipts {
     pub fn verdict(&self, agent: AgentId, query: usize) -> Option<Verdict> {
         let Place { part, seat } = self.topology.place(agent)?;
         self.heard[part as usize].contains(seat).then_some(())?;
-        let Some(it) = self.findings[part as usize].get(query) else {
-            return Some(Verdict::NoMatch);
-        };
+        let it = &*self.findings[part as usize];
         let all = [
             (&it.matched, Verdict::Match),
             (&it.lacking, Verdict::Lacking),
             (&it.failed, Verdict::Error),
         ];
-        Some(all.into_iter().find(|it| it.0.contains(seat)).map_or(Verdict::NoMatch, |it| it.1))
+        let said = all.into_iter().find(|it| it.0.get(query).contains(seat));
+        Some(said.map_or(Verdict::NoMatch, |it| it.1))
     }
 
     /// The seats of a part whose hosts have given this verdict. `Error` takes in `Lacking`.
     pub fn said(&self, part: usize, query: usize, verdict: Verdict) -> Seats {
-        let Findings { matched, failed, lacking } =
-            self.findings[part].get(query).copied().unwrap_or_default();
+        let Findings { matched, failed, lacking } = &*self.findings[part];
         match verdict {
-            Verdict::NoMatch => self.heard[part] - matched - failed,
-            Verdict::Match => self.heard[part] & matched,
-            Verdict::Error => self.heard[part] & failed,
-            Verdict::Lacking => self.heard[part] & lacking,
+            Verdict::NoMatch => self.heard[part] - matched.get(query) - failed.get(query),
+            Verdict::Match => self.heard[part] & matched.get(query),
+            Verdict::Error => self.heard[part] & failed.get(query),
+            Verdict::Lacking => self.heard[part] & lacking.get(query),
         }
     }
 
@@ -500,7 +519,8 @@ impl Receipts {
     }
 
     pub fn counts(&self) -> HostCounts {
-        self.counts_in(0..self.heard.len())
+        debug_assert_eq!(self.counts, self.counts_in(0..self.heard.len()));
+        self.counts
     }
 
     pub fn counts_in(&self, parts: Range<usize>) -> HostCounts {
@@ -529,21 +549,8 @@ impl Receipts {
     #[cfg(test)]
     pub fn hear(&mut self, agent: AgentId, verdict: Verdict) {
         let place = self.topology.place(agent).unwrap();
-        self.heard[place.part as usize].insert(place.seat);
+        self.change(place.part as usize, |it| it.heard[place.part as usize].insert(place.seat));
         let findings = Arc::make_mut(&mut self.findings[place.part as usize]);
-        note(findings, place.seat, [verdict].into_iter().collect());
-    }
-}
-
-fn note(findings: &mut Vec<Findings>, seat: u8, verdicts: Verdicts) {
-    for (query, verdict) in verdicts.findings() {
-        if findings.len() <= query {
-            findings.resize(query + 1, Findings::default());
-        }
-        let Findings { matched, failed, lacking } = &mut findings[query];
-        if verdict == Verdict::Lacking {
-            lacking.insert(seat);
-        }
-        if verdict == Verdict::Match { matched } else { failed }.insert(seat);
+        findings.note(place.seat, [verdict].into_iter().collect());
     }
 }

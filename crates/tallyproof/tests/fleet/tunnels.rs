@@ -158,7 +158,7 @@ fn a_host_in_a_fleet_with_no_relay_does_not_say_no_beside_a_copy_that_has_only_u
 }
 
 /// The queriers forget a host that matches and is off.
-fn assert_only_an_admin_vouches(remember: fn(&mut Rig), forget: fn(&mut Rig)) {
+fn assert_only_an_admin_vouches(remember: fn(&mut Rig), forget: fn(&mut Rig), advice: &str) {
     let mut rig = Rig::start(3, 0, 0);
     rig.add(&["h2".into()]);
     await_verified(&rig, 1);
@@ -172,6 +172,7 @@ fn assert_only_an_admin_vouches(remember: fn(&mut Rig), forget: fn(&mut Rig)) {
     });
     let (_, answer) = rig.ask(QUESTION);
     assert!(answer["status"] != "verified" && answer["interval"][1] != 0, "{answer}");
+    assert!(answer.to_string().contains(advice), "{answer}");
     rig.run(&["restore", "confirm"]);
     await_verified(&rig, 1);
 }
@@ -182,12 +183,12 @@ fn with_no_relay_no_answer_is_verified_after_a_restore_until_an_admin_confirms_i
         restart_from_backup(rig);
         await_unconfirmed(rig);
     };
-    assert_only_an_admin_vouches(|rig| ledger(rig, "backup"), restore);
+    assert_only_an_admin_vouches(|rig| ledger(rig, "backup"), restore, "restore status");
 }
 
 #[test]
 fn with_no_relay_no_answer_is_verified_after_a_rollback_until_an_admin_confirms_it() {
-    assert_only_an_admin_vouches(snapshot_every_disk, roll_every_disk_back);
+    assert_only_an_admin_vouches(snapshot_every_disk, roll_every_disk_back, "restore confirm");
 }
 
 #[test]

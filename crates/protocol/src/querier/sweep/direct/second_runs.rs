@@ -7,8 +7,8 @@ use std::collections::{BTreeSet, HashMap};
 
 use tallyproof_registry::AgentId;
 
-use super::{OpenSweep, Opened};
-use crate::wire::{Aggregate, Packed, Route, Seats};
+use super::OpenSweep;
+use crate::wire::{Aggregate, Packed, Route};
 
 /// Any relay can write a run's name on an aggregate, which then costs a check.
 const CHECKS_PER_ROUTE: u8 = 4;
@@ -37,15 +37,14 @@ impl OpenSweep {
         let aggregate = Aggregate::try_from(packed.clone()).ok()?;
         let stray = |seat| {
             let (agent, run) = (receipts.topology.host(part, seat).0, aggregate.run_of(seat)?);
-            let is_known =
-                receipts.is_with_leave(agent, run) || receipts.may_have_lost_leave_of(agent);
+            let is_known = receipts.leave.is_with(agent, run) || receipts.leave.may_be_lost(agent);
             (!is_known).then_some((agent, run))
         };
         let strays = Vec::from_iter(seats.iter().filter_map(stray));
         strays.first()?;
         let checks = second_runs.checks.entry((part, route.clone())).or_default();
         (*checks < CHECKS_PER_ROUTE).then(|| *checks += 1)?;
-        Opened::new(receipts, &self.signed, (part, Seats::default()), &aggregate)?;
+        receipts.open(&self.signed, part, &aggregate)?;
         second_runs.found.extend(strays);
         Some(())
     }

@@ -42,7 +42,7 @@ impl OpenSweep {
         let (direct, receipts) = (&mut self.direct, &*self.receipts);
         let topology = &*receipts.topology;
         for &part in &parts {
-            let asked = direct.asked.get(&part).map(|it| it.receipts.seats).unwrap_or_default();
+            let asked = direct.asked.get(part).map(|it| it.receipts.seats).unwrap_or_default();
             let due = (receipts.unrelayed[part] & receipts.seats(part, Presence::Unheard)) - asked;
             let has_path = |&seat: &u8| paths.contact(topology.host(part, seat).0).is_some();
             let due: Seats = due.iter().filter(has_path).collect();
