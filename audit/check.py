@@ -67,7 +67,7 @@ def may_rightly_fail(answer: Answer, host: str, lacking: Container[str]) -> bool
         host in answer.period.possible
         or answer.period.may_have_clone(host)
         or answer.period.may_have_older_disk(host)
-        or "indicators" in answer.where
+        or questions.needs_a_scan(answer.where)
         or (questions.is_too_costly(answer.where) and MATCH in answer.truth[host])
         or (bool(answer.lists) and host in lacking)
     )
@@ -548,6 +548,7 @@ def without_amnesia(a, since, until, querier):
 @promise("R3", "every confirmed answer, token, revocation, enrolment and monitor is at all five queriers at the end")
 def nothing_is_lost(a):
     end, (created, _, revoked), (enrolled, doubted, removed) = a.world.ended, a.tokens, a.members
+    crowd = {name: where for note in a.world.notes("crowd") for name, where in note["wheres"].items()}
     read = Counter(answer.id for call, answer, _ in a.reads if call["purpose"] == "final" and call["status"] == 200)
     for answer in a.by_id.values():
         if answer.saved_at and not answer.undone_by:
@@ -583,9 +584,9 @@ def nothing_is_lost(a):
             )
         monitors = {monitor["name"]: monitor["where"] for monitor in table("monitors").get("monitors", [])}
         yield unless(
-            monitors == {name: settings["where"] for name, settings, _ in a.monitors},
+            monitors == {name: settings["where"] for name, settings, _ in a.monitors} | crowd,
             end,
-            lambda: f"{querier} has the monitors {monitors}",
+            lambda: f"{querier} has the monitors {some(monitors.items())}",
         )
     for call, _, _ in a.reads:
         if call["purpose"] == "before_restore":
@@ -830,6 +831,19 @@ def groups_are_right(a):
                 wrong.append(f"{host} has {value}")
         if not all(unnamed.values()) or len(unnamed) != (answer.unnamed_groups or 0):
             wrong.append("the unnamed groups are wrong")
+        if unnamed and answer.status == "verified" and all(ask.has_full_time for ask in answer.asks):
+            # A text may be lacking only if a fault can have kept every host of its group from sending it.
+            period = answer.period
+            for querier in a.world.queriers[: period.queriers_were_calm]:
+                in_reach = {
+                    group
+                    for agent, (group, value) in saved.items()
+                    if value is None and period.should_be_heard(querier, answer.registry["agents"][agent]["host"])
+                }
+                wrong += [f"{len(in_reach)} groups are unnamed, and their hosts were in reach"] * bool(in_reach)
+        sizes = sorted(Counter(group for group, _ in saved.values()).values(), reverse=True)
+        if saved and sorted((group["count"] for group in answer.groups), reverse=True) != sizes[:100]:
+            wrong.append("the groups that are shown are not the hundred largest")
         if answer.status == "verified" and not answer.groups_exact and not any("" in it for it in values.values()):
             wrong.append("the groups are not exact")
         named = (group for group in answer.groups if not group.get("unnamed"))
@@ -2143,13 +2157,24 @@ def late_records_are_true(a: Audit) -> Trials:
     )
 
 
+def may_be_incomplete(period: Any, record: dict[str, Any]) -> bool:
+    """Hosts enrol all the time here. So a new registry is a cause only if the record says so, or a route was lost too."""
+    lost_a_route = period.possible_cuts or any(
+        period.world.nodes[name]["role"] == "relay" and any(it.how != "unborn" for it in faults)
+        for name, faults in period.possible.items()
+    )
+    return not period.queriers_were_calm or (
+        not period.was_undisturbed and ("registry changed" in record["reason"] or bool(lost_a_route))
+    )
+
+
 @promise("A21", f"a late record closes within {LATE_RECORD_CLOSES_S} s, and is complete unless a querier failed or the registry changed")
 def late_records_close(a: Audit) -> Trials:
     for call, answer, record in late_reads(a):
         due = answer.t + LATE_RECORD_CLOSES_S
         if not call["purpose"] and call["t"] > due and a.during(call["t"], call["t1"]).majority_of(call["querier"]):
             yield unless(
-                record.get("closed") and (record["complete"] or not a.during(answer.t, due).was_undisturbed),
+                record.get("closed") and (record["complete"] or may_be_incomplete(a.during(answer.t, due), record)),
                 answer.t,
                 lambda: f"{call['t'] - answer.t:.1f} s after the question, {a.describe(call)}: {record}",
             )
@@ -2210,7 +2235,9 @@ def patience_is_repeated(a: Audit) -> Trials:
 def waits_are_named(a: Audit) -> Trials:
     for answer in a.answers:
         yield unless(
-            answer.waited_for in WAITS and (answer.waited_for != "small_count" or (answer.count or 0) <= 5),
+            answer.waited_for in WAITS
+            and (answer.waited_for != "small_count" or (answer.count or 0) <= 5)
+            and (answer.waited_for != "values" or answer.group_by not in (None, "store", "region")),
             answer.t,
             lambda: f"{answer} waited for {answer.waited_for}",
         )
@@ -2281,44 +2308,3 @@ def results(audit, numbers=None):
         trials = list(check(audit))
         failures = sorted(trial for trial in trials if trial is not KEPT)
         yield number, title, len(failures) <= may_fail * len(trials), len(trials), failures
-
-
-def report(events, texts, examples):
-    audit = Audit(events, texts)
-    world, broken_rows, untested = audit.world, [], []
-    print(
-        f"Seed {world.run['seed']}: {(world.ended - world.began) / 60:.1f} minutes, "
-        f"{len(world.registry['agents'])} agents, {len(world.events['scene'])} scenes, "
-        f"{len(audit.asks):,} questions, {len(audit.calls):,} requests. The recorder stalled "
-        f"{len(world.events['stall'])} times."
-    )
-    for end in world.notes("end"):
-        print(
-            "Datagrams lost: "
-            + ", ".join(
-                f"{it['lost'] / max(it['sent'], 1):.1%} of {it['sent']:,} on the {name}"
-                for name, it in end["datagrams"].items()
-            )
-        )
-        if unplayed := set(end.get("scenes", [])) - {scene["name"] for scene in world.events["scene"]}:
-            print("There was no time for these scenes:", ", ".join(sorted(unplayed)))
-    for number, title, is_kept, trials, failures in results(audit):
-        remarks = f" ({'; '.join(audit.remarks[number])})" if audit.remarks[number] else ""
-        print(
-            f"{number:4} {'BROKEN' if not is_kept else 'kept' if trials else 'untested':8} "
-            f"{f'{trials - len(failures):,}/{trials:,}':>15}  {title}{remarks}"
-        )
-        for t, what in failures[: 0 if is_kept else examples]:
-            print(
-                f"{'':8}at {t - world.began:.1f} s, "
-                f"{world.scenes_at(t)}{', with the machine starved' * world.was_starved(t - 1, t + 5)}: {what}"
-            )
-        broken_rows += [number] * (not is_kept)
-        untested += [number] * (not trials)
-    for note in world.notes("recorder_failed"):
-        print("The recorder failed:", note["trace"])
-    print(
-        f"{len(PROMISES) - len(broken_rows) - len(untested)} kept, {len(untested)} untested, {len(broken_rows)} "
-        f"broken{': ' * bool(broken_rows)}{' '.join(broken_rows)}"
-    )
-    return 1 if broken_rows else 2 if world.notes("recorder_failed") or not world.notes("end") else 0

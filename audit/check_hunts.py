@@ -21,12 +21,14 @@ from .opening_scenes import HUNTED_WITHIN_S
 VERDICTS = {"matched": questions.MATCH, "not_matched": questions.NO_MATCH, "failed": questions.ERROR}
 # By the state that a host was shown in, those that it may have later. A host that has just started is asked again.
 MAY_BECOME = {"matched": {"matched"}, "not_matched": {"not_matched", "matched"}, "failed": {"failed"}}
+ASKED_AGAIN_S = 600
 
 
 @dataclass
 class Hunt:
     name: str
     began: float
+    ended: float  # When it was confirmed as stopped.
     terms: Json
     reads: list[tuple[Json, str, str]]  # Each call that succeeded, what it read, and its reply.
     final: dict[str, str]  # A reply at the end of the run, by what was read.
@@ -62,13 +64,20 @@ def hunts(a: Audit) -> Iterator[Hunt]:
                 if (call["method"], call["status"]) == ("GET", 200)
             ]
             final = {part: text for call, part, text in reads if call["purpose"] == "final"}
-            yield Hunt(name, calls[0]["t"], calls[0]["body"], reads, final)
+            ended = next((it["t1"] for it in calls if it["method"] == "DELETE" and it["status"] // 100 == 2), inf)
+            yield Hunt(name, calls[0]["t"], ended, calls[0]["body"], reads, final)
 
 
 def has_left(a: Audit, host: str, t: float) -> bool:
     """It may have been revoked, or have expired."""
     expiries = (run["t"] for run in a.commands("host", "expire") if host in a.world.texts[run["out"]].split())
     return bool(min(a.members[1].get(host, inf), next(expiries, inf)) < t)
+
+
+def left_while_asked(a: Audit, hunt: Hunt, host: str, t: float) -> bool:
+    """An open hunt asks a host that said no again only for ten minutes after it started."""
+    is_new = any(hunt.began - ASKED_AGAIN_S < start["t"] < hunt.ended for start in a.world.starts[host])
+    return is_new and has_left(a, host, min(t, hunt.ended))
 
 
 def facts_by(a: Audit, hunt: Hunt, host: str, t: float) -> list[Json]:
@@ -113,7 +122,7 @@ def hunts_lose_nothing(a: Audit) -> Trials:
         if call["path"].startswith("/v1/hunts/") and call["purpose"] in ("final", "before_restore"):
             yield trial(call["status"] == 200, call["t"], a.describe(call))
     for hunt in hunts(a):
-        shown, since = hunt.shown(), a.during(hunt.began, a.world.ended)
+        shown, since = hunt.shown(), a.during(hunt.began, min(hunt.ended, a.world.ended))
         for call, state, hosts in hunt.lists():
             lost = {
                 f"{host} ({was})"
@@ -122,7 +131,7 @@ def hunts_lose_nothing(a: Audit) -> Trials:
                 if shown.get((host, was), inf) < call["t"]
                 and state not in MAY_BECOME[was]
                 and not (was == "not_matched" and (since.may_have_clone(host) or since.may_have_older_disk(host)))
-                and not ((was, state) == ("not_matched", "failed") and has_left(a, host, call["t1"]))
+                and not ((was, state) == ("not_matched", "failed") and left_while_asked(a, hunt, host, call["t1"]))
             }
             yield trial(not lost, call["t"], f"{a.describe(call)}, and has {some(lost)}")
             if call["purpose"]:

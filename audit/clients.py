@@ -9,11 +9,13 @@ import contextlib
 import http.server
 import itertools
 import json
+import os
 import random
 import subprocess
 import threading
 import time
 import traceback
+from pathlib import Path
 
 from . import questions
 from .changes import Rewording
@@ -66,6 +68,7 @@ class Clients:
         self.numbers = itertools.count()
         self.saved, self.keyed, self.live_tokens, self.revoked_tokens, self.extra_hosts = [], [], [], [], []
         self.with_unheard_hosts = set()
+        self.monitors_path = "/v1/monitors"  # One of them, while the whole list is too long to record at each read.
         self.read_at_the_end: list[str] = []
         self.followers, self.is_over = {}, threading.Event()
         self.followers_disk, self.admins_rest, self.admins_at_work = fleet.dir / "followed", False, set()
@@ -98,6 +101,7 @@ class Clients:
         for querier in fleet.queriers:
             threading.Thread(target=self.watch, args=(querier,), daemon=True).start()
         self.spawn(self.watch_for_stalls)
+        self.spawn(self.watch_the_cores)
         self.spawn(self.plant_outbreaks, random.Random(f"{fleet.seed} outbreaks"))
         self.spawn(self.enrol_and_revoke, random.Random(f"{fleet.seed} enrolment"))
         self.spawn(self.keep_rewording, random.Random(f"{fleet.seed} changes"))
@@ -106,6 +110,7 @@ class Clients:
             (self.ask_something, QUESTIONS_A_MINUTE / 60),
             (self.ask_for_progress, 0.25),
             (self.ask_with_patience, 0.25),
+            (self.look_up, 0.5),
             (self.read_something, 10),
             (self.try_a_token, 6),
             (self.replace_a_token, 0.3),
@@ -218,6 +223,12 @@ class Clients:
         key = f"patient-{next(self.numbers)}" if rng.random() < 0.3 else None
         if self.ask(self.pick_querier(rng), body, "fay", key, "patience").status == 200 and key:
             self.ask(self.pick_querier(rng), body | {"patience_ms": 1}, "fay", key, "other_patience")
+
+    def look_up(self, rng: random.Random) -> None:
+        """A few hosts by name. Half of the time they are among those that were last harmed, healed or copied."""
+        hosts = sorted(self.fleet.hosts, key=lambda host: -host.touched_at)[: rng.choice([16, None])]
+        named = [host.name for host in rng.sample(hosts, rng.choice([1, 1, 1, 3, 16]))]
+        self.ask(self.pick_querier(rng), {"where": questions.about_hosts(rng, named)}, "fay")
 
     def ask_something(self, rng):
         body, token, querier, kind = (
@@ -342,7 +353,7 @@ class Clients:
     def try_a_token(self, rng):
         names = rng.choice([self.revoked_tokens[-3:], self.revoked_tokens[:], self.live_tokens[:]])
         if names:
-            path = rng.choice(["/v1/whoami", "/v1/queries?limit=1", "/v1/monitors"])
+            path = rng.choice(["/v1/whoami", "/v1/queries?limit=1", self.monitors_path])
             self.fleet.call(self.pick_querier(rng), "GET", path, token=rng.choice(names))
 
     def overstep(self, rng):
@@ -455,6 +466,21 @@ class Clients:
         while not self.stopping.wait(0.05):
             if (now := time.time()) - last > 0.3:
                 self.record.add("stall", t=last, t1=now)
+            last = now
+
+    def watch_the_cores(self):
+        """Only so that an example can say how busy they were. It excuses nothing."""
+        names = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+
+        def read():
+            rows = [line.split() for line in Path("/proc/stat").read_text().splitlines()]
+            ticks = [sum(int(row[column]) for row in rows if row[0] in names) for column in range(1, 9)]
+            return time.time(), ticks[3] + ticks[4], sum(ticks)
+
+        last = read()
+        while not self.stopping.wait(1):
+            now = read()
+            self.record.add("cores", t=last[0], t1=now[0], busy=1 - (now[1] - last[1]) / max(now[2] - last[2], 1))
             last = now
 
     def receive_webhooks(self):
@@ -579,6 +605,7 @@ class Clients:
             return monitors and not any(
                 it["pending_calls"] or it["firing_since"] or it["health"] != "verified" and it["name"] != "patchy"
                 for it in monitors
+                if it["name"] in MONITORS
             )
 
         wait_until(is_quiet, 90, 1)

@@ -20,7 +20,7 @@ from math import inf
 from pathlib import Path
 from typing import Any
 
-from . import hostile, progress
+from . import hostile, jars, progress
 from .network import Network, shell
 from .questions import HOSTILE_VALUES
 from .sites import site_of
@@ -112,6 +112,7 @@ class Node:
         self.ended.set()
         self.clock, self.clock_is_right_from, self.troubled_at = fleet.dir / f"{name}.clock", 0, 0
         self.clock.write_text("+0\n")
+        self.touched_at = 0
 
     @property
     def is_running(self):
@@ -140,6 +141,7 @@ class Node:
             program = [self.fleet.bin / "tallyproof-lab", "node", self.name]
             self.orders, stdin = hostile.orders(config, hostile_mode)
         self.told, self.is_paused, self.ended, self.started_at = None, False, threading.Event(), time.time()
+        self.touched_at = time.time()
         self.fleet.record.add("start", node=self.name, disk=disk, **({"hostile": hostile_mode} if hostile_mode else {}))
         with self.log.open("a") as log:
             self.process = (start_alone if self.role == "agent" and self.name != CONTAINER_HOST else subprocess.Popen)(
@@ -179,6 +181,7 @@ class Node:
 
     def _signal(self, name):
         if self.is_running:
+            self.touched_at = time.time()
             self.fleet.record.add("signal", node=self.name, signal=name)
             self.process.send_signal(getattr(signal, "SIG" + name))
 
@@ -333,7 +336,8 @@ class Fleet:
         with (self.dir / "files" / host.name / "updater").open("wb") as file:
             file.seek(65 << 20 if host.name == "s01-h01" else 0)  # One is too large to be read whole.
             file.write(MARKER.encode() if is_infected else b"nothing here")
-        self.facts[host.name] = {} if store == STORE_WITHOUT_SCANS else {"infected": is_infected}
+        found = jars.plant(self.dir / "files" / host.name, random.Random(f"{self.seed} jars of {host.name}"))
+        self.facts[host.name] = {} if store == STORE_WITHOUT_SCANS else {"infected": is_infected, **found}
         self.set_facts(
             host,
             patch=rng.choice(PATCHES),
@@ -396,13 +400,15 @@ class Fleet:
             raise RuntimeError("an enrolment failed: see the last `cli` lines of the history")
 
     def set_facts(self, host, **changes):
-        """`lease` is in a file of its own, which expires at `lease_ends`. `infected` is in no file: it is what a
-        scan should find."""
+        """`lease` is in a file of its own, which expires at `lease_ends`. `infected` and `log4shell` are in no
+        file: they are what a scan should find."""
         with self.lock:
             facts = self.facts[host.name] = {**self.facts.get(host.name, {}), **changes}
             files = {
                 "facts": {
-                    name: value for name, value in facts.items() if name not in ("lease", "lease_ends", "infected")
+                    name: value
+                    for name, value in facts.items()
+                    if name not in ("lease", "lease_ends", "infected", "log4shell")
                 }
             }
             if "lease" in facts:

@@ -36,6 +36,11 @@ COSTLY = [
     "[host]" + ".map(x, [x,x,x,x])" * 10 + ".all(x, x == x)",
 ]
 OVER_BUDGET = COSTLY[0], COSTLY[2]
+HAS_LOG4SHELL = 'libraries.exists(l, l.name == "log4j-core" ? l.version < "2.17.1" : false)'
+
+
+def needs_a_scan(where):
+    return "indicators" in where or "libraries" in where
 
 
 def version(text):
@@ -55,6 +60,7 @@ TESTS = [
     (r'alerts\.exists\(a, a == "([^"]*)"\)', lambda facts, alert: alert in facts["alerts"]),
     (r"size\(alerts\) > 0", lambda facts: bool(facts["alerts"])),
     (r'indicators\["[\w-]+"\]', lambda facts: facts["infected"]),
+    (re.escape(HAS_LOG4SHELL), lambda facts: facts["log4shell"]),
     (r"ticket in lists\.(\w+)", lambda facts, name: str(facts["ticket"]) in facts["lists"][name]),
     ("|".join(map(re.escape, COSTLY)), lambda facts: True),
 ]
@@ -98,7 +104,7 @@ def greatest_age(where, group_by):
         text.split()[0] in (*LABELS, "true") or text.startswith('{"a": region')
         for text in [*where.split(" && "), group_by or "true"]
     )
-    return 3600 if "indicators" in where else 0 if reads_only_labels else 10
+    return 3600 if needs_a_scan(where) else 0 if reads_only_labels else 10
 
 
 def group_value(group_by, facts):
@@ -178,6 +184,12 @@ def draw(rng, fleet):
     if rng.random() < 0.2:
         body["timeout_ms"] = rng.choice([1, 500, 1000, 2000, 3000, 60_000])
     return body
+
+
+def about_hosts(rng, names):
+    """A question whose scope is just these hosts."""
+    scope = f'host == "{names[0]}"' if len(names) == 1 else f"host in {json.dumps(names)}"
+    return f"{scope} && " + rng.choice(["ticket % 2 == 0", "ticket % 2 == 1", "size(alerts) > 0", 'scanner == "clean"'])
 
 
 def draw_bad(rng):

@@ -668,6 +668,7 @@ def a_disk_is_cloned(s, while_frozen=False, kills_the_leader=False):
     if while_frozen:
         s.pause(original)
     fleet.record.add("clone", node=copy.name, of=original.name, is_exact=is_exact)
+    original.touched_at = time.time()
     copy.start()
     if while_frozen:
         s.hold(6)
@@ -1120,8 +1121,16 @@ LONG_SCENES = {12: (two_hosts_die_and_one_is_hidden_for_long, 3), 24: (a_host_ex
 
 
 class Director:
-    def __init__(self, fleet, clients, only=None):
+    def __init__(self, fleet, clients, only, seed, part):
+        """The fleets of one seed each play a part of every deck."""
         self.fleet, self.clients, self.only, self.rng = fleet, clients, only, random.Random(f"{fleet.seed} scenes")
+        dealer = random.Random(f"{seed} parts")
+        self.opening, *self.decks = (
+            dealer.sample(scenes, len(scenes))[part]
+            for scenes in (OPENING_SCENES, QUERIER_SCENES, FLEET_SCENES, WHOLE_SCENES, OPERATOR_SCENES)
+        )
+        dealt = [scene.__name__ for scene in itertools.chain(self.opening, *self.decks)]
+        self.own_scenes = re.split("[,+]", only) if only else dealt
         self.reserved = set()  # Hosts that are in a long scene.
 
     def acts(self):
@@ -1133,8 +1142,8 @@ class Director:
 
         if self.only:
             yield from itertools.cycle([[SCENES[name] for name in act.split("+")] for act in self.only.split(",")])
-        yield from ([scene] for scene in OPENING_SCENES)
-        querier, fleet, whole, operator = map(deck, (QUERIER_SCENES, FLEET_SCENES, WHOLE_SCENES, OPERATOR_SCENES))
+        yield from ([scene] for scene in self.opening)
+        querier, fleet, whole, operator = map(deck, self.decks)
         while True:
             for decks in [querier], [fleet], [querier, fleet], [whole], [querier], [operator]:
                 yield [next(it) for it in decks]
@@ -1175,8 +1184,8 @@ class Director:
 
     def run(self, seconds, say):
         """For so many seconds, or else until every scene has been played."""
-        began, unplayed = time.time(), set(re.split("[,+]", self.only) if self.only else SCENES)
-        for number, act in enumerate(self.acts(), -len(OPENING_SCENES)):
+        began, unplayed = time.time(), set(self.own_scenes)
+        for number, act in enumerate(self.acts(), -len(self.opening)):
             if time.time() - began > seconds if seconds else not unplayed:
                 break
             unplayed -= {scene.__name__ for scene in act}
