@@ -97,8 +97,9 @@ async fn replace(node: &Node, raft: &Raft, vote: Vote, cause: Cause, slot: Durat
         // A transfer to the leader itself only ends the lease, for the rest of this term.
         _ = raft.handle_transfer_leader(TransferLeaderRequest::new(vote, leader, None)).await;
     }
+    let fittest = node.peers.links().fittest().clone();
     let (mut followers, poor): (Vec<_>, Vec<_>) = (node.config.peers.keys().copied())
-        .filter(|id| *id != leader)
+        .filter(|id| *id != leader && (cause != Cause::PoorlyLinked || fittest.contains(id)))
         .partition(|id| !node.is_poorly_linked(*id));
     followers = followers.repeat(SLOTS_EACH);
     followers.extend(poor.into_iter().filter(|_| cause != Cause::PoorlyLinked));

@@ -8,7 +8,11 @@ use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use crate::node::Node;
+use openraft::raft::AppendEntriesRequest;
+use openraft::rt::WatchReceiver;
+
+use crate::consensus::Types;
+use crate::node::{Node, Raft};
 use crate::peers::{Reply, Request};
 use crate::{NodeId, Unavailable};
 
@@ -34,6 +38,11 @@ impl Kinship {
         if self.is_kin(peer) {
             self.relations().insert(peer, Relation::Kin { heard: Instant::now() });
         }
+    }
+
+    /// Has lines compared again before Raft sends the peer anything more.
+    pub fn doubt(&self, peer: NodeId) {
+        self.relations().retain(|id, it| *id != peer || *it == Relation::Parted);
     }
 
     /// A querier whose history had parted from this one's when they last compared.
@@ -68,11 +77,30 @@ pub async fn check(node: &Node, peer: NodeId) -> Result<(), Unavailable> {
         node.kinship.relations().insert(peer, Relation::Kin { heard: Instant::now() });
         return Ok(());
     }
+    Err(note_parting(node, peer))
+}
+
+fn note_parting(node: &Node, peer: NodeId) -> Unavailable {
     let reason = different_histories(node.config.id, peer);
     if node.kinship.relations().insert(peer, Relation::Parted) != Some(Relation::Parted) {
         tracing::error!("{reason}");
     }
-    Err(reason)
+    reason
+}
+
+/// Lines cannot show that two have parted until the new leader has committed something. Raft would
+/// meanwhile take its entries for those that this querier has applied in their places.
+pub fn check_append(
+    node: &Node,
+    raft: &Raft,
+    append: &AppendEntriesRequest<Types>,
+) -> Result<(), Unavailable> {
+    let Some(applied) = raft.metrics().borrow_watched().last_applied else { return Ok(()) };
+    let mut sent = append.entries.iter().map(|it| it.log_id).chain(append.prev_log_id);
+    match sent.any(|it| it.index <= applied.index && it > applied) {
+        true => Err(note_parting(node, append.vote.leader_id.node_id)),
+        false => Ok(()),
+    }
 }
 
 pub fn different_histories(one: NodeId, other: NodeId) -> Unavailable {

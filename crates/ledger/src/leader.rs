@@ -14,7 +14,7 @@ use crate::consensus::{Command, LEASE, LeaderId, Outcome};
 use crate::node::{Node, Raft};
 use crate::peers::{ADDRESSES, Replacement, Reply, Request, timeout_for};
 use crate::store::{Found, Lookup, Serial};
-use crate::{Change, NodeId, Table, Unavailable};
+use crate::{Change, Changed, NodeId, Table, Unavailable, appliers};
 
 /// An answer counts as saved once it is on this many disks.
 pub const COPIES: usize = 3;
@@ -202,6 +202,9 @@ impl Node {
                 let outcome = self.commit(&raft, term, command).await?;
                 if is_save && !self.commit_is_saved() {
                     self.mark_saved(&raft, self.peek(|view| Ok(view.head.serials.end))?).await?;
+                }
+                if let Outcome::Changed(Changed::Done(revision)) = outcome {
+                    appliers::await_majority(self, &raft, term, revision).await;
                 }
                 Ok(Done::Written(outcome))
             }

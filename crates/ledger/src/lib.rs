@@ -6,6 +6,7 @@
 
 mod absence;
 mod appended;
+mod appliers;
 mod backup;
 mod calls;
 mod clocks;

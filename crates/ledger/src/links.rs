@@ -26,6 +26,8 @@ const FEW_LOSSES: usize = 1;
 /// counts as lost while such a pause may be among the latest few.
 const PAUSE: Duration = Duration::from_millis(50);
 const PAUSE_EXCUSES_FOR: Duration = Duration::from_millis(1500);
+/// A querier that has paused twice within this time keeps pausing.
+const PAUSES_KEPT_FOR: Duration = Duration::from_secs(20);
 /// A lossy link has lucky moments.
 const POOR_FOR_AT_LEAST: Duration = Duration::from_secs(2);
 
@@ -36,6 +38,8 @@ pub struct Pulse {
     is_willing: bool,
     #[serde(default)]
     has_paused: bool,
+    #[serde(default)]
+    keeps_pausing: bool,
     /// For each querier that replies to it.
     #[serde(default)]
     seen: BTreeMap<NodeId, Losses>,
@@ -53,9 +57,11 @@ pub struct Links {
     own: NodeId,
     others_needed: usize,
     is_retiring: bool,
-    paused_at: Option<Instant>,
+    /// Its last pause, and the one before.
+    paused_at: [Option<Instant>; 2],
     peers: BTreeMap<NodeId, Link>,
     poor_until: BTreeMap<NodeId, Instant>,
+    fittest: BTreeSet<NodeId>,
 }
 
 #[derive(Default)]
@@ -93,9 +99,10 @@ impl Links {
             own,
             others_needed,
             is_retiring: false,
-            paused_at: None,
+            paused_at: [None; 2],
             peers,
             poor_until: BTreeMap::new(),
+            fittest: BTreeSet::new(),
         }
     }
 
@@ -105,7 +112,9 @@ impl Links {
 
     /// Notes that a sleep of this querier has ended, which was `due` to then.
     pub fn wake(&mut self, due: Instant, now: Instant) {
-        self.paused_at = (now >= due + PAUSE).then_some(now).or(self.paused_at);
+        if now >= due + PAUSE {
+            self.paused_at = [Some(now), self.paused_at[0]];
+        }
     }
 
     /// Notes a small request, on a connection that is already open.
@@ -153,8 +162,9 @@ impl Links {
     pub fn pulse(&self, is_sound: bool, now: Instant) -> Pulse {
         let replying = self.peers.iter().filter(|(_, it)| it.last_reply.is_some());
         let seen = replying.map(|(&id, it)| (id, it.losses(now))).collect();
-        let has_paused = self.paused_at.is_some_and(|at| now < at + PAUSE_EXCUSES_FOR);
-        Pulse { is_willing: is_sound && !self.is_retiring, has_paused, seen }
+        let has_paused = self.paused_at[0].is_some_and(|at| now < at + PAUSE_EXCUSES_FOR);
+        let keeps_pausing = self.paused_at[1].is_some_and(|at| now < at + PAUSES_KEPT_FOR);
+        Pulse { is_willing: is_sound && !self.is_retiring, has_paused, keeps_pausing, seen }
     }
 
     /// The queriers that need a lossy link for a majority, while a willing one has sound links to one.
@@ -184,12 +194,23 @@ impl Links {
             let (lossy, others): (Vec<_>, Vec<_>) = links(id).partition(is_lossy);
             !lossy.is_empty() && others.len() < self.others_needed
         };
-        if all.iter().any(|(&id, it)| it.is_willing && is_well_linked(id)) {
+        let fit = all.iter().filter(|&(&id, it)| it.is_willing && is_well_linked(id));
+        let are_all_pausing = fit.clone().all(|(_, it)| it.keeps_pausing);
+        let fittest = fit.filter(|(_, it)| are_all_pausing || !it.keeps_pausing);
+        let fittest = BTreeSet::from_iter(fittest.map(|(&id, _)| id));
+        if !fittest.is_empty() {
             let poor = Vec::from_iter(all.keys().filter(is_poor).copied());
+            self.fittest = fittest;
             self.poor_until.extend(poor.into_iter().map(|id| (id, now + POOR_FOR_AT_LEAST)));
         }
         self.poor_until.retain(|_, until| now < *until);
         self.poor_until.keys().copied().collect()
+    }
+
+    /// Those that may take the lead from a poorly linked querier: willing, with sound links to a majority,
+    /// and not pausing unless all such are.
+    pub fn fittest(&self) -> &BTreeSet<NodeId> {
+        &self.fittest
     }
 
     /// The querier that should lead once this one has stopped.
@@ -197,7 +218,7 @@ impl Links {
         let able = |(_, it): &(_, &Pulse)| it.is_willing && it.seen.len() >= self.others_needed;
         let rank = |&(id, it): &(NodeId, &Pulse)| {
             let losses: usize = it.seen.values().map(|it| it.lately).sum();
-            (!self.poor_until.contains_key(&id), it.seen.len(), Reverse(losses))
+            (!self.poor_until.contains_key(&id), it.seen.len(), !it.keeps_pausing, Reverse(losses))
         };
         self.replies_heard().filter(able).max_by_key(rank).map(|it| it.0)
     }
@@ -226,12 +247,22 @@ mod tests {
         is_willing: impl Fn(NodeId) -> bool,
         trip_ms: impl Fn([NodeId; 2], u64) -> u64,
     ) -> Vec<(NodeId, u64)> {
+        play(10_000, starved, is_willing, trip_ms).0
+    }
+
+    /// Also returns querier 5 as it is in the end.
+    fn play(
+        until_ms: u64,
+        starved: &[NodeId],
+        is_willing: impl Fn(NodeId) -> bool,
+        trip_ms: impl Fn([NodeId; 2], u64) -> u64,
+    ) -> (Vec<(NodeId, u64)>, Links) {
         let start = Instant::now();
         let at = |ms| start + Duration::from_millis(ms);
         let others = |id| (1..=5).filter(move |&it| it != id);
         let mut all = BTreeMap::from_iter((1..=5).map(|id| (id, Links::new(id, others(id)))));
         let (mut open, mut found) = (Vec::new(), BTreeMap::new());
-        for ms in (0..10_000).step_by(10) {
+        for ms in (0..until_ms).step_by(10) {
             for id in starved.iter().filter(|_| ms % 1000 == 100 && ms < 7000) {
                 all.get_mut(id).unwrap().wake(at(ms - 100), at(ms));
             }
@@ -254,7 +285,7 @@ mod tests {
                 found.entry(id).or_insert(ms);
             }
         }
-        found.into_iter().collect()
+        (found.into_iter().collect(), all.remove(&5).unwrap())
     }
 
     /// From 5 s on, these links lose every third exchange.
@@ -306,6 +337,29 @@ mod tests {
                 poorly_linked_while_starved(starved, |_| true, losing(leaves_the_first_site));
             assert!(matches!(found[..], [(1, 7500..), (2, 7500..)]), "{found:?}");
         }
+    }
+
+    #[test]
+    fn a_querier_that_keeps_pausing_is_not_handed_the_lead_until_that_has_stopped() {
+        let after = |ms, starved| play(ms, starved, |_| true, losing(leaves_the_first_site)).1;
+        for (starved, other) in [(&[3, 5], 4), (&[4, 5], 3)] {
+            let links = after(20_000, starved);
+            assert_eq!((links.fittest(), links.heir()), (&[other].into(), Some(other)));
+        }
+        assert_eq!(after(30_000, &[3, 5]).fittest(), &[3, 4, 5].into());
+        // A leader that loses packets is worse than any of them.
+        assert_eq!(after(10_000, &[3, 4, 5]).fittest(), &[3, 4, 5].into());
+    }
+
+    #[test]
+    fn the_lead_goes_to_no_querier_that_is_lossy_too_or_stopping() {
+        for (stopping, other) in [(3, 4), (4, 3)] {
+            let links = play(10_000, &[], |id| id != stopping, losing(leaves_the_first_site)).1;
+            assert_eq!((links.fittest(), links.heir()), (&[other, 5].into(), Some(other)));
+        }
+        let is_lossy = |ends| leaves_the_first_site(ends) || ends == [3, 4];
+        assert_eq!(play(10_000, &[], |_| true, losing(is_lossy)).1.fittest(), &[5].into());
+        assert_eq!(play(10_000, &[], |id| id == 5, |_, _| 30).1.heir(), None);
     }
 
     #[test]

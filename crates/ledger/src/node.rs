@@ -15,6 +15,7 @@ use openraft::LogIdOptionExt;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 
+use crate::appliers::Appliers;
 use crate::clocks::Clocks;
 use crate::consensus::{LeaderId, LogId, Types, Vote};
 use crate::kinship::{Kinship, different_histories};
@@ -59,6 +60,7 @@ pub struct Node {
     pub poorly_linked: watch::Sender<BTreeSet<NodeId>>,
     pub clocks: Clocks,
     pub kinship: Kinship,
+    pub appliers: Appliers,
     pub holds: Holds,
     #[cfg(feature = "test-hooks")]
     pub hung: Arc<std::sync::RwLock<()>>,
@@ -131,6 +133,7 @@ impl Node {
             peers: Peers::new(config.clone()).into(),
             #[cfg(feature = "test-hooks")]
             skips_survey: config.is_resumed.into(),
+            appliers: Appliers::new(config.others()),
             config,
             watches: Arc::default(),
             lifecycle: watch::Sender::default(),

@@ -93,6 +93,8 @@ pub enum Request {
     },
     /// For the listener. The reply is `Noted`.
     Tell(Bytes),
+    /// The reply is `Noted`, once this querier has applied the log so far.
+    Applied(Revision),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -124,7 +124,10 @@ impl RaftNetworkV2<Types> for Client {
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         match self.append(request).await? {
             Reply::Append(result) => Ok(result.map_err(Into::into)),
-            other => Err(unreachable(other.unwanted()).into()),
+            other => {
+                self.network.node.kinship.doubt(self.target);
+                Err(unreachable(other.unwanted()).into())
+            }
         }
     }
 

@@ -13,7 +13,7 @@ use super::message::Hello;
 use super::{Connection, HELLO_TIMEOUT, Reply, Request, transfer, within};
 use crate::consensus::Types;
 use crate::node::Node;
-use crate::{Unavailable, absence, calls};
+use crate::{Unavailable, absence, appliers, calls, kinship};
 
 const MAX_CONNECTIONS: usize = 2048;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
@@ -91,7 +91,9 @@ async fn respond(
 ) -> Result<Option<Reply>, Unavailable> {
     Ok(Some(match request {
         Request::Append(request) => {
-            let result = node.raft()?.append_entries(request).await.map_err(Unavailable::new)?;
+            let raft = node.raft()?;
+            kinship::check_append(node, &raft, &request)?;
+            let result = raft.append_entries(request).await.map_err(Unavailable::new)?;
             Reply::Append(result.map_err(Into::into))
         }
         Request::Vote { request, trial } => Reply::Vote(vote(node, request, trial).await?),
@@ -143,6 +145,10 @@ async fn respond(
             if let Some((listener, from)) = listener.zip(connection.peer()) {
                 listener(from.id, message);
             }
+            Reply::Noted
+        }
+        Request::Applied(change) => {
+            appliers::await_here(node, change).await?;
             Reply::Noted
         }
         Request::PeerStatus => Reply::PeerStatus(node.peer_status()?),

@@ -101,15 +101,6 @@ async fn queriers_that_were_cut_off_while_another_was_resumed_stay_out_and_give_
 /// Queriers 1 to 3 save answer 1 and make a change. The first `count` of them are then resumed from before
 /// that, as `as_seen` says, and the rest of the three are cut off.
 async fn resumed_from_memory(count: u64, as_seen: fn(&mut Config, Duration)) -> Cluster {
-    resumed_once_applied_by(&[], count, as_seen).await
-}
-
-/// The others may have the change only in their logs, where no read finds it until they have a leader.
-async fn resumed_once_applied_by(
-    appliers: &[u64],
-    count: u64,
-    as_seen: fn(&mut Config, Duration),
-) -> Cluster {
     let (resumed, holders) = [1, 2, 3].split_at(count as usize);
     let mut cluster = Cluster::new(5).await;
     cluster.save(1, 0..1).await;
@@ -123,9 +114,6 @@ async fn resumed_once_applied_by(
     cluster.cuts.separate(&[1, 2, 3], &[4, 5]);
     cluster.save(1, 1..2).await;
     cluster.at(1).change(Change::new().put(AUDIT, "revoked", ""), long_deadline()).await.unwrap();
-    for &id in appliers {
-        cluster.at(id).sync(long_deadline()).await.unwrap();
-    }
     cluster.stop(resumed).await;
     resumed.iter().for_each(|id| cluster.put_back_kept_disk(*id));
     // No machine is resumed faster.
@@ -178,13 +166,45 @@ async fn queriers_restored_into_new_processes_on_a_clock_that_ran_on_lose_no_cha
 #[tokio::test(flavor = "multi_thread")]
 async fn what_queriers_forget_in_a_resumption_that_nothing_shows_stays_on_the_other_disks() {
     for count in [1, 2] {
-        let cluster = resumed_once_applied_by(&[3], count, let_the_clock_run_on).await;
+        let cluster = resumed_from_memory(count, let_the_clock_run_on).await;
         cluster.save(4, 2..3).await;
         cluster.cuts.heal();
         await_reason(cluster.at(3), "different histories").await;
         assert!(cluster.at(3).get(AUDIT, "revoked").unwrap().is_some(), "the last copy is lost");
         assert!(cluster.at(3).answer("id-1", briefly()).await.unwrap().is_some());
     }
+}
+
+/// With no lost answer before it, nothing but the change itself shows that the histories have parted.
+/// The leader is gone as soon as it has confirmed that.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_confirmed_change_stays_on_a_disk_that_a_resumed_leader_reaches_from_its_election_on() {
+    let mut cluster = Cluster::new(5).await;
+    cluster.save(1, 0..1).await;
+    cluster.assert_all_hold(0..1).await;
+    cluster.stop(&[1]).await;
+    cluster.keep_disk(1);
+    cluster.start(&[1]).await;
+    cluster.ready().await;
+    while let leader @ 2.. = cluster.leader().await {
+        cluster.at(leader).hand_over(1).await;
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    cluster.cuts.separate(&[1, 2, 3], &[4, 5]);
+    cluster.cuts.set_delay(Duration::from_millis(30));
+    cluster.at(1).change(Change::new().put(AUDIT, "revoked", ""), long_deadline()).await.unwrap();
+    cluster.cuts.separate(&[1, 2], &[2, 3]);
+    cluster.stop(&[1, 2]).await;
+    cluster.put_back_kept_disk(1);
+
+    // Only querier 4 reaches a majority, and only it reaches 3.
+    cluster.cuts.isolate(&[3], &[]);
+    cluster.cuts.isolate(&[3, 4], &[]);
+    cluster.cuts.separate(&[1], &[5]);
+    resume(&mut cluster).await;
+    cluster.save(4, 1..2).await;
+    await_reason(cluster.at(3), "different histories").await;
+    assert!(cluster.at(3).get(AUDIT, "revoked").unwrap().is_some(), "the last copy is lost");
 }
 
 /// The three that are left see just what they see above.

@@ -1,0 +1,71 @@
+//! A change is confirmed only once a majority has applied it.
+//!
+//! In a log, a change that a resumed majority has forgotten looks like one that was never committed, and
+//! the next leader overwrites it. A disk that has applied it stays out instead: see [`crate::kinship`].
+//! An answer needs no such wait, since one that is overwritten is kept.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use openraft::LogIdOptionExt;
+use openraft::rt::WatchReceiver;
+use tokio::sync::Mutex;
+
+use crate::consensus::{LEASE, LeaderId};
+use crate::node::{Node, Raft};
+use crate::peers::{Reply, Request};
+use crate::{NodeId, Revision, Unavailable};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+/// How far each peer has said that it has applied the log, and in which of this querier's terms. Its lock
+/// is held while it is asked, so changes that come together share one call.
+pub struct Appliers(BTreeMap<NodeId, Arc<Mutex<Progress>>>);
+
+type Progress = Option<(LeaderId, Revision)>;
+
+impl Appliers {
+    pub fn new(peers: impl Iterator<Item = NodeId>) -> Self {
+        Self(peers.map(|id| (id, Arc::default())).collect())
+    }
+}
+
+/// For the leader, which has applied it.
+pub async fn await_majority(node: &Node, raft: &Raft, term: LeaderId, change: Revision) {
+    let each = node.config.others().map(|peer| await_peer(node, raft, peer, term, change));
+    FuturesUnordered::from_iter(each).take(node.config.majority() - 1).count().await;
+}
+
+async fn await_peer(node: &Node, raft: &Raft, peer: NodeId, term: LeaderId, change: Revision) {
+    loop {
+        let mut known = node.appliers.0[&peer].clone().lock_owned().await;
+        if known.is_some_and(|(then, applied)| then == term && applied >= change) {
+            return;
+        }
+        let own = raft.metrics().borrow_watched().last_applied.index();
+        let (peers, wanted) = (node.peers.clone(), own.unwrap_or(0).max(change));
+        // It outlives a caller that has its majority, or the connection would be closed.
+        let call = tokio::spawn(async move {
+            let reply = peers.call(peer, &Request::Applied(wanted), 2 * LEASE).await;
+            let has_applied = matches!(reply, Ok(Reply::Noted));
+            match has_applied {
+                true => *known = Some((term, wanted)),
+                false => tokio::time::sleep(RETRY_PAUSE).await,
+            }
+            has_applied
+        });
+        if call.await.unwrap_or(false) {
+            return;
+        }
+    }
+}
+
+/// The peer's side.
+pub async fn await_here(node: &Node, change: Revision) -> Result<(), Unavailable> {
+    let wait = node.raft()?.wait(Some(LEASE));
+    let applied = wait.applied_index_at_least(Some(change), "a change").await;
+    applied.map(drop).map_err(|_| Unavailable::new("this querier is catching up"))
+}
