@@ -256,7 +256,7 @@ impl SavedMatches {
         };
         for change in run_blocking(plan).await? {
             let change = change.expect(MATCHES_VERSION, LATEST, version);
-            match ledger.change(change.put(MATCHES_VERSION, LATEST, ""), ledger_deadline()).await? {
+            match ledger.note(change.put(MATCHES_VERSION, LATEST, ""), ledger_deadline()).await? {
                 Changed::Done(revision) => version = Some(revision),
                 Changed::Conflict => return Err(Refusal::unavailable("another has saved matches")),
             }

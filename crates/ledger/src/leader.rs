@@ -38,6 +38,8 @@ pub enum Task {
     Barrier,
     /// Waits until the log is on [`COPIES`] disks up to this index.
     Copies(u64),
+    /// Like `Write`, and then waits until a majority has applied the change. See [`appliers`].
+    Confirm(Command),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -67,13 +69,21 @@ impl Failure {
 
 impl Task {
     fn size_bytes(&self) -> usize {
-        if let Task::Write(command) = self { command.size_bytes() } else { 0 }
+        if let Task::Write(command) | Task::Confirm(command) = self {
+            command.size_bytes()
+        } else {
+            0
+        }
     }
 }
 
 impl Node {
     pub async fn write(&self, command: Command, deadline: Instant) -> Result<Outcome, Unavailable> {
-        match self.delegate(Task::Write(command), deadline).await? {
+        self.write_as(Task::Write(command), deadline).await
+    }
+
+    pub async fn write_as(&self, task: Task, deadline: Instant) -> Result<Outcome, Unavailable> {
+        match self.delegate(task, deadline).await? {
             Done::Written(outcome) => Ok(outcome),
             _ => Err(wrong_result()),
         }
@@ -203,6 +213,10 @@ impl Node {
                 if is_save && !self.commit_is_saved() {
                     self.mark_saved(&raft, self.peek(|view| Ok(view.head.serials.end))?).await?;
                 }
+                Ok(Done::Written(outcome))
+            }
+            Task::Confirm(command) => {
+                let outcome = self.commit(&raft, term, command).await?;
                 if let Outcome::Changed(Changed::Done(revision)) = outcome {
                     appliers::await_majority(self, &raft, term, revision).await;
                 }

@@ -13,7 +13,7 @@ use tokio::time::timeout_at;
 use crate::absence::{self, Searched};
 use crate::consensus::{Command, Outcome};
 use crate::later_changes::REPEATED;
-use crate::leader::{COPIES, too_few_disks};
+use crate::leader::{COPIES, Task, too_few_disks};
 use crate::node::{Handler, Node};
 use crate::peers::{Lane, Request};
 use crate::record::Packed;
@@ -379,15 +379,26 @@ impl Ledger {
 
     /// It takes effect at most once, however often it has to be sent. It fails if a condition that
     /// was set with [`crate::require`] no longer holds.
-    pub async fn change(
+    pub async fn change(&self, change: Change, deadline: Instant) -> Result<Changed, Unavailable> {
+        self.change_as(Task::Confirm, change, deadline).await
+    }
+
+    /// Like [`Self::change`], but a round trip sooner, for what is confirmed to nobody. If a querier is
+    /// then resumed from a snapshot of its memory, no disk may keep it.
+    pub async fn note(&self, change: Change, deadline: Instant) -> Result<Changed, Unavailable> {
+        self.change_as(Task::Write, change, deadline).await
+    }
+
+    async fn change_as(
         &self,
+        task: fn(Command) -> Task,
         mut change: Change,
         deadline: Instant,
     ) -> Result<Changed, Unavailable> {
         self.node.store()?;
         let conditions = conditions::current();
         change.expected.extend_from_slice(&conditions.expected);
-        let changed = match self.node.write(Command::change(change)?, deadline).await? {
+        let changed = match self.node.write_as(task(Command::change(change)?), deadline).await? {
             Outcome::Changed(changed) => changed,
             other => return Err(Unavailable::new(format!("a change cannot end in {other:?}"))),
         };

@@ -133,7 +133,8 @@ impl Operator {
 
     /// Applies a change. `Ok` does not mean that the change's expectations held.
     pub async fn change(&self, change: Change) -> Result<(), Unavailable> {
-        let request = Request::Lead { task: Task::Write(Command::change(change)?), pass_on: true };
+        let request =
+            Request::Lead { task: Task::Confirm(Command::change(change)?), pass_on: true };
         let mut failure = Unavailable::new("no querier is ready");
         // More than once, because an election may be under way.
         for _ in 0..3 {

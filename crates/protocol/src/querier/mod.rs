@@ -613,13 +613,13 @@ impl Node for Querier {
     fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8], out: &mut Outbox) {
         Frame::parse(datagram).and_then(|frame| match frame.kind {
             Kind::FromChild => self.take_and_copy(now, frame, datagram),
-            Kind::FromAgent => self.take_direct(now, from, frame, out),
+            Kind::FromAgent => self.take_direct_and_copy(now, from, frame, out),
             Kind::Farewell => self.farewells.take(&self.topology, from, frame),
             Kind::Pong => self
                 .fleet
                 .pings
                 .take_pong(&self.topology, frame)
-                .and_then(|()| self.count_pong(frame)),
+                .and_then(|()| self.count_pong(now, frame)),
             _ => None,
         });
     }

@@ -10,6 +10,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use rand::RngExt;
 use tallyproof_protocol::{
     Claim, Copies, Outbox, Prompt, Querier, Reach, Ticket, Time,
+    forwarding::OVERTIME,
     succession::{Reign, Roles},
     wire::{Kind, Request},
 };
@@ -17,6 +18,7 @@ use tallyproof_registry::{QuerierEntry, QuerierId};
 use tallyproof_sketch::{Answer, AskOptions, Status};
 
 use crate::{
+    direct::{hide, open_quickly},
     healing::in_layer,
     pages::{page_in, volley},
     world::{BUDGET, World, assert_exactly, ms, on_every_seed, on_most_seeds, port},
@@ -445,4 +447,24 @@ fn a_question_whose_time_runs_out_during_the_takeover_is_still_verified() {
     pair.world.replies.remove(&ticket);
     pair.lose_the_sweeper();
     assert_exactly(&pair.claimed_answer(), 31);
+}
+
+/// Host 100 is dead, and relays hide host 3. The successor has no time to ask either.
+#[test]
+fn a_successor_keeps_what_the_path_with_no_relay_had_brought_and_the_tries_that_hosts_have_had() {
+    let mut pair = Pair::new(240, 1);
+    open_quickly(&mut pair.world);
+    pair.successor.restore_paths(pair.world.querier.known_paths());
+    pair.world.loss = 0.0;
+    pair.world.unplug(|n| n == 100);
+    hide(&mut pair.world, |n| n == 3);
+    let ticket = pair.submit("n < 4");
+    pair.pass(1400);
+    assert!(!pair.world.replies.contains_key(&ticket), "a small count waits for longer");
+    pair.world.pass(BUDGET + OVERTIME - ms(1400 + GAP_MS + 20));
+    pair.world.replies.remove(&ticket);
+    pair.lose_the_sweeper();
+    let answer = pair.claimed_answer();
+    assert_eq!((answer.status, answer.count), (Status::Verified, Some(4)));
+    assert_eq!((answer.direct_path.heard, answer.unheard_count), (1, 1));
 }

@@ -13,7 +13,7 @@ use super::{
 use crate::{
     Time,
     forwarding::OVERTIME,
-    querier::{Cores, fleet_state::FleetState},
+    querier::{fleet_state::FleetState, paths::Paths, takeover::Tried},
     succession::TAKEN_OVER_AFTER,
     tuning::TUNING,
 };
@@ -21,6 +21,9 @@ use crate::{
 /// Witnesses wait no longer for a successor that is slow or lost. By then, one that is only cut off from
 /// this querier has taken over.
 const LONGEST_HOLD: Duration = TAKEN_OVER_AFTER.saturating_add(Duration::from_millis(100));
+
+/// Time for two orders to bring what the relays have gathered while nobody was listening.
+const FETCH: Duration = TUNING.longest_pause.saturating_mul(2);
 
 impl OpenSweep {
     /// How many times it has been resumed.
@@ -33,6 +36,22 @@ impl OpenSweep {
             .iter()
             .map(|it| (it.outlook.asked_at - self.started_at).as_millis() as u16)
             .collect()
+    }
+
+    /// The first tries that were over by `then`.
+    pub fn tried_by(&self, then: Time) -> Vec<Tried> {
+        let tried = |(part, flow): (usize, &Flow)| {
+            let trip = flow.outlook.trip.max(self.median_trip) + 2 * TUNING.shortest_pause;
+            let by_every_relay = !flow.expected.is_empty()
+                && matches!(flow.phase, Phase::Stragglers { shared_since, .. } if shared_since + trip <= then);
+            let directly = self.tried_directly(part, then);
+            (by_every_relay || !directly.is_empty()).then_some(Tried {
+                part,
+                by_every_relay,
+                directly,
+            })
+        };
+        self.flows.iter().enumerate().filter_map(tried).collect()
     }
 
     /// Whether the part's new witnesses must wait, since the successor may lack their hosts' receipts.
@@ -66,6 +85,8 @@ impl OpenSweep {
                 let (asked_at, deadline) = (query.request.asked_at, query.request.deadline);
                 query.request.deadline = deadline + OVERTIME.min((deadline - asked_at) / 15);
             }
+            query.last_moment = query.last_moment.max(query.request.deadline.min(now + FETCH));
+            self.terms.last_moment = self.terms.last_moment.max(query.last_moment);
         }
         for (flow, &ms) in self.flows.iter_mut().zip(starts_ms) {
             let asked_at = self.started_at + gap + Duration::from_millis(ms.into());
@@ -77,10 +98,15 @@ impl OpenSweep {
         }
     }
 
-    /// Takes in those replies. Relays still have what they have sent to nobody since, so each part that
-    /// lacks anything is ordered at once, or else starts again if nothing of it was due yet.
-    pub fn carry_on(&mut self, now: Time, fleet: &mut FleetState, cores: &Cores) {
-        self.check_replies(now, fleet, &cores.waiting());
+    /// Call it once it has those replies. Relays still have what they have sent to nobody since, so each part
+    /// that lacks anything is ordered at once, or else starts again if nothing of it was due yet.
+    pub fn carry_on(
+        &mut self,
+        now: Time,
+        tried: impl Iterator<Item = Tried>,
+        paths: &Paths,
+        fleet: &FleetState,
+    ) {
         self.orders.informed.clear();
         for flow in &mut self.flows {
             if flow.phase == Phase::Primary && flow.heard == 0 && !flow.is_overdue(now) {
@@ -95,6 +121,16 @@ impl OpenSweep {
             let flow = &self.flows[part];
             if flow.phase == Phase::Primary && !(flow.expected | flow.absent).is_empty() {
                 self.order_receipts(now, part, fleet);
+            }
+        }
+        for Tried { part, by_every_relay, directly } in tried {
+            if let (true, Phase::Stragglers { shared_since, .. }) =
+                (by_every_relay, &mut self.flows[part].phase)
+            {
+                *shared_since = self.started_at;
+            }
+            if !directly.is_empty() {
+                self.inherit_tries(now, (part, directly), paths);
             }
         }
     }

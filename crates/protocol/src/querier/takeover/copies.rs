@@ -26,10 +26,20 @@ pub struct Copies {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Record {
     pub opening: Option<Arc<Opening>>,
-    /// The top relays' datagrams, which any querier can authenticate, and when each came.
+    /// The datagrams of top relays and of hosts, which any querier can authenticate, and when each came.
     pub replies: Vec<(Duration, Bytes)>,
     pub age: Duration,
     pub is_answered: bool,
+    /// For each part that still lacks hosts, in some batches.
+    pub tried: Vec<Tried>,
+}
+
+/// The first tries that a part's missing hosts have had. No answer is complete without those.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Tried {
+    pub part: usize,
+    pub by_every_relay: bool,
+    pub directly: Seats,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

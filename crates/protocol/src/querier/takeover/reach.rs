@@ -152,7 +152,8 @@ impl Querier {
     }
 
     /// Takes a pong that was authentic and new.
-    pub(in crate::querier) fn count_pong(&mut self, frame: Frame<'_>) -> Option<()> {
+    pub(in crate::querier) fn count_pong(&mut self, now: Time, frame: Frame<'_>) -> Option<()> {
+        self.takeover.testator.heard_at = now;
         let (came, _) = self.takeover.pongs.0.get_mut(&RelayId(frame.id))?;
         let is_in_time =
             self.fleet.pings.latest() - frame.peek::<Pong>()?.number < IN_TIME_FOR_PINGS;

@@ -1,21 +1,21 @@
 //! The sweeper's side: what has been copied to the successor, and what has yet to be.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tallyproof_registry::RelayId;
 
 use super::{
     Claim,
-    copies::{Copies, OpenedQuery, Opening, Record},
+    copies::{Copies, OpenedQuery, Opening, Record, Tried},
 };
 use crate::{
-    Time,
+    Outbox, Time,
     querier::{
         Querier, Ticket,
         sweep::{OpenQuery, OpenSweep},
     },
-    wire::{Frame, SweepId},
+    wire::{Frame, FromAgent, SweepId},
 };
 
 /// Replies that come within this time share a batch.
@@ -40,6 +40,8 @@ pub struct Testator {
     batches: u64,
     sent_at: Time,
     taught_at: Option<Time>,
+    /// When a top relay was last heard. Later tries may not have left this querier.
+    pub heard_at: Time,
 }
 
 struct Original {
@@ -49,6 +51,8 @@ struct Original {
     sent: Option<usize>,
     /// How many replies each has brought here.
     by_top_relay: BTreeMap<u32, usize>,
+    /// When the successor is next told which hosts have had their tries.
+    tries_due_at: Time,
 }
 
 impl Original {
@@ -63,14 +67,23 @@ impl Original {
         Some(self.started_at + self.record.replies.get(self.sent.unwrap_or(0))?.0)
     }
 
-    fn take_news(&mut self, now: Time) -> Record {
+    fn add(&mut self, now: Time, datagram: &[u8]) {
+        self.record.replies.push((now - self.started_at, Bytes::copy_from_slice(datagram)));
+    }
+
+    fn take_news(&mut self, now: Time, tried: impl FnOnce() -> Vec<Tried>) -> Record {
         let (all, sent) = (&self.record, self.sent.unwrap_or(0));
         let replies =
             Vec::from_iter(all.replies[sent..].iter().take(MAX_REPLIES_IN_BATCH).cloned());
         let opening = all.opening.clone().filter(|_| self.sent.is_none());
         self.sent = Some(sent + replies.len());
         let age = self.unsent_since().unwrap_or(now) - self.started_at;
-        Record { opening, replies, age, is_answered: self.record.is_answered }
+        let mut news =
+            Record { opening, replies, age, is_answered: all.is_answered, tried: Vec::new() };
+        if self.tries_due_at <= now || news.is_answered {
+            (self.tries_due_at, news.tried) = (now + AGE_EVERY, tried());
+        }
+        news
     }
 }
 
@@ -87,6 +100,7 @@ impl Testator {
                 record,
                 sent: None,
                 by_top_relay: BTreeMap::new(),
+                tries_due_at: Time::default(),
             };
             self.originals.insert(sweep.signed.id(), original);
         }
@@ -143,8 +157,12 @@ impl Querier {
         (has_lessons || testator.originals.values().any(is_due)).then_some(())?;
 
         let oldest = testator.originals.values().filter_map(Original::unsent_since).min();
-        let sweeps =
-            testator.originals.iter_mut().map(|(&id, it)| (id, it.take_news(now))).collect();
+        let tried = |id: SweepId| {
+            let sweep = sweeps.iter().find(|it| it.signed.id() == id);
+            sweep.map(|it| it.tried_by(testator.heard_at)).unwrap_or_default()
+        };
+        let originals = testator.originals.iter_mut();
+        let sweeps = originals.map(|(&id, it)| (id, it.take_news(now, || tried(id)))).collect();
         testator.originals.retain(|_, it| !it.record.is_answered);
         (testator.batches, testator.sent_at) = (testator.batches + 1, now);
         testator.unconfirmed.insert(testator.batches, oldest);
@@ -204,9 +222,24 @@ impl Querier {
         // Not in `take_up`, since a copy says nothing of the successor's own links.
         let sweep = self.sweeps.iter().find(|it| it.signed.id() == id)?;
         self.fleet.pings.heard(RelayId(frame.id), now - sweep.started_at);
+        self.takeover.testator.heard_at = now;
         let original = self.takeover.testator.originals.get_mut(&id)?;
         *original.by_top_relay.entry(frame.id).or_default() += 1;
-        original.record.replies.push((now - original.started_at, Bytes::copy_from_slice(datagram)));
+        original.add(now, datagram);
+        Some(())
+    }
+
+    /// Takes a host's datagram, and copies it if it has a new receipt or witness.
+    pub(in crate::querier) fn take_direct_and_copy(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        frame: Frame<'_>,
+        out: &mut Outbox,
+    ) -> Option<()> {
+        self.take_direct(now, from, frame, out)?;
+        let message = frame.peek().filter(|it| !matches!(it, FromAgent::Text { .. }))?;
+        self.takeover.testator.originals.get_mut(&message.answers()?.0)?.add(now, frame.datagram);
         Some(())
     }
 }

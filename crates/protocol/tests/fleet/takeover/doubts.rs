@@ -33,7 +33,6 @@ fn resumed(pair: &mut Pair, expression: &str, lost_after_ms: u64) -> Answer {
     pair.claimed_answer()
 }
 
-/// What the path with no relay has brought is not copied.
 #[test]
 fn a_successor_asks_again_for_a_match_that_only_the_direct_path_had_brought() {
     for lost_after in moments() {
@@ -43,17 +42,23 @@ fn a_successor_asks_again_for_a_match_that_only_the_direct_path_had_brought() {
     }
 }
 
+/// The last sweeper reaches host 7's neighbours with no relay. If it reaches that host too, its receipt
+/// may be among the copies.
 #[test]
 fn a_successor_says_that_its_own_direct_path_was_down_though_the_last_sweepers_worked() {
-    for lost_after in moments() {
+    for (lost_after, is_in_reach) in moments().flat_map(|it| [(it, false), (it, true)]) {
         let mut pair = with_direct_paths(lost_after);
-        hide(&mut pair.world, |n| n == 7);
+        match is_in_reach {
+            true => hide(&mut pair.world, |n| n == 7),
+            false => pair.world.unplug(|n| n == 7),
+        }
         pair.submit("n == 7");
         pair.pass(lost_after);
         pair.world.drop_if(is_direct);
         pair.lose_the_sweeper();
         let answer = pair.claimed_answer();
-        assert!(says_it_was_down(&answer), "lost after {lost_after} ms");
+        let was_copied = is_in_reach && answer.count == Some(1) && answer.unheard_count == 0;
+        assert!(was_copied || says_it_was_down(&answer), "lost after {lost_after} ms");
         assert_ne!(answer.interval, Some([0, 0]));
     }
 }
