@@ -4,6 +4,8 @@
 //! a fallback with a bound: it asks no more hosts at a time than may be unheard in a verified answer. So
 //! relays that hide few hosts fail, and relays that hide many are flagged.
 
+mod inherited;
+
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use rand::{Rng, seq::SliceRandom};

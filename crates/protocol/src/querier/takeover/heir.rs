@@ -2,15 +2,17 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use tallyproof_registry::AgentId;
+
 use super::{
     Claim,
-    copies::{Copies, OpenedQuery, Record},
+    copies::{Copies, OpenedQuery, Record, Tried},
 };
 use crate::{
     Time,
     querier::{Event, Querier, Scope, Ticket, Topology, queue::Request, sweep::OpenSweep},
     tuning::TUNING,
-    wire::{Frame, MAX_TAKEOVERS, SignedSweep, SweepId},
+    wire::{Frame, Kind, MAX_TAKEOVERS, SignedSweep, SweepId},
 };
 
 #[derive(Default)]
@@ -24,6 +26,8 @@ pub struct Heir {
 
 struct Kept {
     record: Record,
+    /// By part.
+    tried: BTreeMap<usize, Tried>,
     /// By this querier's clock, and so late by the quickest batch's trip.
     started_at: Time,
     /// The one that was in force when the first copy came.
@@ -71,12 +75,14 @@ impl Querier {
         }
         for (id, news) in sweeps {
             let (started_at, topology) = (before(now, news.age), self.topology());
-            let new = Kept { record: Record::default(), started_at, topology };
+            let new =
+                Kept { record: Record::default(), tried: BTreeMap::new(), started_at, topology };
             let kept = self.takeover.heir.kept.entry((epoch, id)).or_insert(new);
             kept.started_at = kept.started_at.min(started_at);
             let record = &mut kept.record;
             record.opening = record.opening.take().or(news.opening);
             record.replies.extend(news.replies);
+            kept.tried.extend(news.tried.into_iter().map(|it| (it.part, it)));
             record.age = record.age.max(news.age);
             record.is_answered |= news.is_answered;
         }
@@ -113,7 +119,8 @@ impl Querier {
     }
 
     fn resume(&mut self, now: Time, id: SweepId, kept: Kept) -> Option<()> {
-        let Kept { record: Record { opening, mut replies, age, .. }, started_at, topology } = kept;
+        let Kept { record: Record { opening, mut replies, age, .. }, tried, started_at, topology } =
+            kept;
         let opening = opening.filter(|it| it.takeovers < MAX_TAKEOVERS)?;
         let signed = SignedSweep::from_copy(id, &opening.signed)?;
         let is_its_own = |it: &Arc<Topology>| it.registry.version == signed.sweep.registry_version;
@@ -137,9 +144,21 @@ impl Querier {
         replies.sort_by_key(|it| it.0);
         replies.retain_mut(|(came, datagram)| {
             *came += gap;
-            Frame::parse(datagram).and_then(|it| self.take_up(started_at + *came, it)).is_some()
+            Frame::parse(datagram).is_some_and(|it| {
+                it.kind == Kind::FromAgent || self.take_up(started_at + *came, it).is_some()
+            })
         });
-        self.sweeps[at].carry_on(now, &mut self.fleet, &self.cores);
+        let sweep = &mut self.sweeps[at];
+        sweep.check_replies(now, &mut self.fleet, &self.cores.waiting());
+        let frames = replies.iter().filter_map(|it| Frame::parse(&it.1));
+        for frame in frames.filter(|it| it.kind == Kind::FromAgent) {
+            let agent = AgentId(frame.id);
+            let key = sweep.receipts.topology.direct_key(agent).filter(|it| it.verifies(frame));
+            if let Some(reply) = key.and_then(|_| frame.peek()) {
+                sweep.inherit_direct_reply(now, (agent, &reply), &self.paths, &mut self.fleet);
+            }
+        }
+        sweep.carry_on(now, tried.into_values(), &self.paths, &self.fleet);
         self.takeover.testator.follow(&self.sweeps[at], replies);
         tracing::debug!(?age, ?gap, queries = opening.queries.len(), "resuming a sweep");
         Some(())
