@@ -99,5 +99,6 @@ The share is of the stores. 400,000 was not run without tunnels, and 20 answers 
 - Tunnels' datagrams share the 4 MB that may wait from the path with no relay, so a flood of that path costs them too.
 - `proxy` for relays, for first boot and for the Windows installer, and proxies that need TLS or more than a password.
 - A host that reaches some querier by UDP, but not the sweeper, opens no tunnel.
+- A sweep that is resumed counts the tunnels' receipts that it inherits against the bound, which can only make its answers `suspect`.
 - A small fleet's setup is still `init` and then one command for each querier, and two for each host.
 - An answer does not say that hosts were too old for its question, beyond what it said before.
