@@ -59,9 +59,12 @@ groups:
         annotations:
           summary: The ledger was restored, or may have been rolled back, so no answer is verified. Run `tallyproof restore status`.
 
-      # The window must be longer than the check-in period.
+      # The window must be longer than the check-in period. Hosts that are new or off need not have checked in.
       - alert: TallyproofNoCheckIns
-        expr: sum(increase(tallyproof_check_ins_total{recorded="true"}[30m])) == 0 and max(tallyproof_registered_hosts) > 0
+        expr: |
+          sum(increase(tallyproof_check_ins_total{recorded="true"}[30m])) == 0
+            and min(min_over_time((tallyproof_registered_hosts - tallyproof_switched_off_hosts)[30m:1m])) > 0
+            and max(tallyproof_registered_hosts offset 30m) > 0
         labels: {severity: ticket}
         annotations:
           summary: No agent checks in, so hosts that die stay unheard. Can stores reach the queriers over HTTPS?
@@ -102,8 +105,9 @@ groups:
         annotations:
           summary: No querier is sweeping the fleet, so a store could go unheard without an alert.
 
+      # The others also sweep once in a while, to see whether they reach a host that the sweeper misses.
       - alert: TallyproofSeveralQueriersSweep
-        expr: count(changes(tallyproof_sweeps_started[5m]) > 0) > 1
+        expr: count(increase(tallyproof_sweeps_started[5m]) > 5) > 1
         for: 15m
         labels: {severity: ticket}
         annotations:
@@ -126,11 +130,11 @@ groups:
           summary: More than 5% of answers are suspect or incomplete.
 
       - alert: TallyproofAnswersSlow
-        expr: histogram_quantile(0.99, sum by (le) (rate(tallyproof_answer_seconds_bucket[15m]))) > 3
+        expr: histogram_quantile(0.9, sum by (le) (rate(tallyproof_answer_seconds_bucket[15m]))) > 4
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: The slowest answers are close to the 5 s limit.
+          summary: Over a tenth of the answers take over 4 s, of the 5 s that they may.
 
       - alert: TallyproofOverloaded
         expr: sum(rate(tallyproof_http_responses_total{route="/v1/queries", code="429"}[5m])) > 0
@@ -138,6 +142,20 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Questions are being refused because too many are in flight.
+
+      # A fleet that has never had a backup gives 0, and so has a day to take its first.
+      - alert: TallyproofBackupOld
+        expr: time() - max(tallyproof_last_backup_timestamp_seconds) > 7 * 86400
+        for: 1d
+        labels: {severity: ticket}
+        annotations:
+          summary: No backup has been taken for over a week. Run `tallyproof ledger backup`.
+
+      - alert: TallyproofCertificateExpiring
+        expr: tallyproof_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The HTTPS certificate of {{ $labels.instance }} expires within three weeks. Renew it, as with `tallyproof querier certify`, and restart that querier."
 
       # These two go by the queriers that are ready, or by all if none is. Two of three are not
       # ready, since they cannot save answers, but they still check monitors.

@@ -45,7 +45,9 @@ put /usr/share/bash-completion/completions completions/tallyproof
 put /usr/share/zsh/site-functions completions/_tallyproof
 put /usr/share/fish/vendor_completions.d completions/tallyproof.fish
 mkdir -p %{buildroot}/usr/share/doc && cp -r docs %{buildroot}/usr/share/doc/tallyproof
-put /usr/share/doc/tallyproof/examples config/* alerts.yml
+put /usr/share/doc/tallyproof/examples config/* alerts.yml dashboard.json
+put /usr/share/doc/tallyproof CHANGELOG.md
+put /usr/share/doc/tallyproof-agent CHANGELOG.md
 put /usr/share/doc/tallyproof/examples/rsyslog rsyslog/*
 put /usr/share/doc/tallyproof-agent/examples config/agent.toml systemd/read-all-files.conf systemd/unprivileged.conf
 

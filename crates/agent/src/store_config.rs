@@ -122,9 +122,8 @@ impl StoreConfigUpdater {
         if !std::mem::replace(&mut self.is_stranded, agent.is_stranded()) && self.is_stranded {
             self.fetcher.rest(STRANDED_PAUSE);
         }
-        let unlinked = !has_relays
-            || self.is_stranded
-            || self.unlinked_since.is_some_and(|since| since.elapsed() >= UNLINKED_TIMEOUT);
+        let has_waited = self.unlinked_since.is_some_and(|it| it.elapsed() >= UNLINKED_TIMEOUT);
+        let unlinked = !has_relays || self.is_stranded || has_waited;
         if unlinked {
             self.fetcher.expedite(UNLINKED_TIMEOUT, LONGEST_PAUSE);
         }
@@ -139,6 +138,9 @@ impl StoreConfigUpdater {
             let (have, routine) = (self.identity.version(), Instant::now() >= self.routine.due);
             let missed = was_missed || self.reasons.missed;
             self.reasons = Reasons { routine, unlinked, missed };
+            if has_waited && !agent.has_a_link() {
+                tracing::warn!("no relay answers: is one running, and is UDP to it let through?");
+            }
             self.keys.checking_in();
             let mut path = format!(
                 "/v1/card?have={have}&unlinked={unlinked}&routine={routine}&datagrams={AGENT_VERSION}&{}",

@@ -6,6 +6,7 @@ import { readEvents } from "./events.js";
 /** A querier promises to reply within 5 s, and a large reply then takes time to arrive. */
 const REPLY_WITHIN_MS = 10_000;
 /** While waiting for a reply, probe the querier this often to check that it has not frozen. */
+const CONFIRM_EVERY_MS = 2000;
 const PROBE_EVERY_MS = 1000;
 /**
  * The probe's timeout is long, since abandoning a querier that is only busy makes the fleet answer
@@ -38,8 +39,8 @@ export const session = Object.assign(new EventTarget(), {
   queriers: [...new Set([location.origin, ...JSON.parse(localStorage.queriers ?? "[]")])],
   /** Origins as the fleet's config gives them, in its order. */
   configured: [],
-  /** The paths whose last reply may be out of date, and which this page may still be showing. */
-  outOfDate: new Set(),
+  /** By route, the last replies that may be out of date, and which this page may still be showing. */
+  outOfDate: new Map(),
 });
 
 let token = sessionStorage.token ?? localStorage.token;
@@ -246,11 +247,28 @@ async function send(method, path, { body, headers } = {}) {
 
 function settle(path, reply) {
   const [route] = path.split("?");
-  if (reply.isOutOfDate !== session.outOfDate.has(route)) {
-    session.outOfDate[reply.isOutOfDate ? "add" : "delete"](route);
-    change({});
+  const wasOutOfDate = session.outOfDate.delete(route);
+  if (reply.isOutOfDate) {
+    session.outOfDate.set(route, reply);
+    confirmLater(route, path, reply);
   }
+  if (reply.isOutOfDate !== wasOutOfDate) change({});
   return reply.ok ? reply.text : refuse(reply);
+}
+
+/** A page reads some things only once. Its doubt about one ends when a querier that is sure says the same. */
+async function confirmLater(route, path, old) {
+  const isShown = () => session.outOfDate.get(route) === old;
+  for (let turn = 0; ; turn++) {
+    await sleep(CONFIRM_EVERY_MS, new AbortController().signal);
+    if (!isShown()) return;
+    const origin = session.queriers[turn % session.queriers.length];
+    const signal = AbortSignal.timeout(REPLY_WITHIN_MS);
+    const reply = await exchange(origin, "GET", path, { signal });
+    if (!reply || reply.isOutOfDate || reply.code >= 500) continue;
+    if (isShown() && reply.text === old.text) session.outOfDate.delete(route);
+    return change({});
+  }
 }
 
 async function abortIfFrozen(origin, wait) {

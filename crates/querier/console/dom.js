@@ -1,6 +1,6 @@
 // The only way that anything gets onto the page. Strings become text nodes and never markup.
 
-import { sentence } from "./format.js";
+import { inControls, sentence } from "./format.js";
 
 /** Control and invisible formatting characters, with which one name could pose as another. */
 const DECEPTIVE = /[^\P{C}\n\t]/gu;
@@ -30,7 +30,8 @@ export function fill(element, ...children) {
 
 /** The API's messages put code between backticks. */
 export function withCode(message) {
-  return message.split("`").map((part, n) => (n % 2 ? h("code", part) : part));
+  const parts = inControls(message).split("`");
+  return parts.map((part, n) => (n % 2 ? h("code", part) : part));
 }
 
 export const complaint = (error) => withCode(sentence(error.message));
@@ -93,8 +94,9 @@ export function sleep(ms, signal) {
 
 /** Calls `refresh` now, and then every `ms` while the page is seen. `status` says how it went. */
 export async function keepFresh(refresh, ms, status, left) {
-  const complain = (error) => fill(status, h("span.problem", "Out of date. ", complaint(error)));
   let isShown = false;
+  const complain = (error) =>
+    fill(status, h("span.problem", isShown && "Out of date. ", complaint(error)));
   while (!left.aborted) {
     if (!isShown || !document.hidden) await refresh().then(() => (isShown = true), complain);
     await sleep(ms, left);

@@ -11,6 +11,23 @@ export const sentence = (text) =>
     .replace(/^\p{Ll}(?=\p{L}*[,:]?(\s|$))/u, (it) => it.toUpperCase())
     .replace(/(?<![.?])$/, ".");
 
+/** The API's messages name the command line's options. These have a control on a page. */
+const CONTROLS = new Map([
+  ["--by", "Group by"],
+  ["--column", "Only this column"],
+  ["--doubtful", "Doubtful entries"],
+  ["--kind", "What to take"],
+  ["--settle", "Let hosts settle"],
+  ["--since", "Period"],
+  ["--skip-damaged", "Skip damaged entries"],
+]);
+
+export const inControls = (message) =>
+  message.replace(/`(--[a-z-]+)(?: ([^`]+))?`/g, (whole, option, value) => {
+    const setting = value ? `: ${value === "''" ? "empty" : value}` : "";
+    return CONTROLS.has(option) ? `“${CONTROLS.get(option)}${setting}”` : whole;
+  });
+
 /** Never rounds some down to none, or most up to all. */
 export function percent(share) {
   if (share === 0 || share === 1) return `${share * 100}%`;

@@ -15,7 +15,7 @@ export function askPage({ where, by, since_s, answer: id }, left) {
   const byInput = h("input", {
     name: "by",
     value: by,
-    placeholder: "patch, region…",
+    placeholder: "role or [role, region]",
     spellcheck: "false",
     autocapitalize: "off",
   });

@@ -3,7 +3,7 @@
 
 import { get, mayAsk, post, put, remove } from "../api.js";
 import { button, complaint, fill, form, h, link } from "../dom.js";
-import { moment, number } from "../format.js";
+import { inControls, moment, number } from "../format.js";
 import { confirmWithdrawal, monitorsNaming } from "../parts/readers.js";
 
 const KINDS = ["addresses", "domains", "hashes", "text", "packages"];
@@ -70,7 +70,8 @@ function publishing(onPublished) {
       const earlier = family(name.trim(), await inForce());
       const lists = withNames(name.trim(), feed.lists, earlier);
       const effects = await effectsOf(lists, earlier);
-      if (confirm(["Hand these lists to every host?", ...effects, ...feed.remarks].join("\n\n"))) {
+      const remarks = feed.remarks.map(inControls);
+      if (confirm(["Hand these lists to every host?", ...effects, ...remarks].join("\n\n"))) {
         const named = lists.map(({ name, ...list }) => ({
           name,
           list: { ...list, description: description || null, reading: feed.reading },

@@ -1,6 +1,6 @@
 // The hosts that an answer names, by region and store.
 
-import { post } from "../api.js";
+import { mayAsk, post } from "../api.js";
 import { button, fill, h, link } from "../dom.js";
 import { number, plural } from "../format.js";
 import { isSample, listsOnlySome } from "../explain.js";
@@ -56,6 +56,7 @@ export function hostsView(answer, askBy) {
       }),
     ),
     sampled &&
+      mayAsk() &&
       h(
         "div.row",
         button(".plain", "For each region’s count, ask again by region", () =>

@@ -29,7 +29,7 @@ export function keysView(left) {
         if (JSON.stringify(keys) !== shown) fill(body, describe(keys, rotate));
         [shown, state, problem.hidden] = [JSON.stringify(keys), keys.state, true];
       } catch (error) {
-        fill(problem, `Out of date. ${sentence(error.message)}`).hidden = false;
+        fill(problem, shown && "Out of date. ", sentence(error.message)).hidden = false;
       }
       await sleep(REFRESH_MS[state], AbortSignal.any([left, pause.signal]));
     }

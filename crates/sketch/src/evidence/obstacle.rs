@@ -16,6 +16,8 @@ pub enum Obstacle {
     RelaysDown,
     /// What is missing was on its way, but over a second late.
     Overload,
+    /// Most of what is missing is in stores that have been given no relay.
+    NoRelay,
 }
 
 impl Obstacle {
@@ -41,6 +43,10 @@ impl Obstacle {
             Self::Overload => {
                 "replies are coming over a second late, so the fleet or some links are overloaded: \
                  ask fewer questions at a time, and see `tallyproof store list --slow`"
+            }
+            Self::NoRelay => {
+                "their stores have no relay: enrol one with `tallyproof enrol relay` and start it, \
+                 or see in `tallyproof relay list` whether one is waiting"
             }
         }
     }

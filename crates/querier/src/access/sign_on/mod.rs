@@ -83,6 +83,7 @@ impl SignOn {
         let claims =
             run_blocking(move || (shared.redeem(attempt, code, deadline), permit).0).await?;
         let settings = &provider.settings;
+        Person::check_groups_came(settings, &claims)?;
         let subject = claims[0]["sub"].as_str().unwrap_or_default();
         let account = Account { subject, name: Person::name_in(settings, &claims).ok() };
         let person = Person::from_claims(settings, &claims);

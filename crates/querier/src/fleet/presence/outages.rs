@@ -11,7 +11,8 @@ use tallyproof_sketch::HostCounts;
 
 use super::Presence;
 
-const NO_RELAY: &str = "All its relays are down. Start them, or move the store to other relays.";
+const RELAYS_DOWN: &str = "All its relays are down. Start them, or move the store to other relays.";
+const NO_RELAY: &str = "It has no relay. Enrol one and start it.";
 
 impl Presence {
     /// Takes the unheard stores and hosts from the saved states, unless `health` is current.
@@ -59,8 +60,7 @@ impl Presence {
             let [unheard, cut_off, away] = missed_s.each_ref().map(|it| it.len() as u32);
             let name = |it: &tallyproof_registry::RelayId| registry.relays[it.index()].name.clone();
             let relays = Vec::from_iter(entry.relays.iter().map(name));
-            let has_no_relay =
-                !relays.is_empty() && relays.iter().all(|it| down_relays.contains(it));
+            let has_no_relay = relays.iter().all(|it| down_relays.contains(it));
             let (state, of) = match unheard_stores.contains(&entry.name) {
                 true if cut_off > unheard => (OutageState::CutOff, State::CutOff),
                 true if unheard == 0 && 2 * away > sizes[id.index()] => {
@@ -89,7 +89,8 @@ impl Presence {
                         "Its agents are of another release, so {}.",
                         super::outdated::ADVICE
                     ),
-                    false if blames_relays => NO_RELAY.into(),
+                    false if blames_relays && relays.is_empty() => NO_RELAY.into(),
+                    false if blames_relays => RELAYS_DOWN.into(),
                     false => state.advice().into(),
                 },
                 hosts: sizes[id.index()] as usize,
