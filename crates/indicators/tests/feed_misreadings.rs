@@ -212,6 +212,14 @@ fn an_advisory_about_packages_is_refused_unless_the_key_of_its_indicators_is_nam
 }
 
 #[test]
+fn the_indicators_beside_an_advisorys_packages_are_not_dropped_without_a_word() {
+    let record = r#"{"id": "MAL-1", "database_specific": {"iocs": {"domains": ["evil-c2.com"]}},
+        "affected": [{"package": {"ecosystem": "npm", "name": "a"}, "versions": ["1.0.0"]}]}"#;
+    assert!(read(record, None, None).remarks.concat().contains("--column iocs"));
+    assert_eq!(entries(&read(record, None, Some("iocs"))), "evil-c2.com");
+}
+
+#[test]
 fn a_list_of_text_may_be_of_sentences() {
     for (feed, is_like_a_message) in [
         ("ET MALWARE Skimmer check-in\nET MALWARE Beacon seen", false),

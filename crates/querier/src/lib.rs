@@ -25,7 +25,7 @@ pub use tallyproof_membership::presence::review::write as write_silences;
 pub use tallyproof_membership::restore::keepsake::tables_in_it as tables_in_keepsakes;
 pub use tallyproof_membership::restore::vouched::unlocking;
 pub use tallyproof_serving::config;
-pub use tallyproof_tables::{OPERATOR, audited};
+pub use tallyproof_tables::{OPERATOR, audited, backups::backed_up};
 
 pub use self::http::routes::openapi;
 pub use self::service::{ledger_config, run};

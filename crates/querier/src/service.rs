@@ -201,6 +201,7 @@ async fn serve<L: Link>(
         ledger: ledger.clone(),
         overlay: overlay.clone(),
         connections: connections.clone(),
+        certificate_expiry: server.certificate_expiry,
         tokens: TokenStore::new(ledger.clone(), config.first_token_hash.clone()).into(),
         renewal: Renewal::new(fleet.clone(), edits.clone()).into(),
         keepsakes,

@@ -294,6 +294,20 @@ fn a_scope_in_which_nobody_was_heard_is_incomplete_though_few_of_it_are_silent()
     }
 }
 
+#[test]
+fn silent_hosts_are_to_be_expired_only_if_most_of_them_are_away() {
+    let reason = |unheard, away| {
+        let answer = answer_after(|it| {
+            it.coverage.scope = HostCounts { heard: 4, unheard, away, switched_off: 0 };
+        });
+        answer.reason.unwrap()
+    };
+    assert!(reason(0, 1).contains("host expire"));
+    assert!(reason(2, 0).contains("store outages"));
+    let blocked = answer_after(|it| it.tolerance.silent_ppm = 1).reason.unwrap();
+    assert!(blocked.contains("a firewall"), "{blocked}");
+}
+
 fn make_one_dormant(Statement { hosts, coverage, .. }: &mut Statement) {
     (hosts.away, hosts.dormant) = (set([]), set([194]));
     (coverage.fleet.away, coverage.scope.away) = (0, 0);

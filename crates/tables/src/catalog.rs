@@ -140,6 +140,8 @@ tables! {
     PLACED = "placed-in-lost-versions", Remade, Dropped;
     /// How long answers are kept. The ledger has its own rule for damage.
     RETENTION = tallyproof_ledger::SETTINGS.name(), Kept, OwnRule;
+    /// One row, with when the last backup began. See [`crate::backups`].
+    BACKUPS = "backups", Lost, Dropped;
     /// Whether a restored ledger may still lack hosts and revocations. See [`tallyproof_membership::restore`].
     RESTORE_MARK = "restore-mark", Remade, Dropped;
     /// The sealed keepsakes that relays have returned meanwhile, by the relay's ID.

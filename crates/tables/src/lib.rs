@@ -1,5 +1,6 @@
 //! The ledger's small tables, mostly of JSON rows, and the audit log that records changes to them.
 
+pub mod backups;
 mod catalog;
 mod fate;
 pub mod once;

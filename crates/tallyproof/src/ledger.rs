@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use tallyproof_ledger::{Operator, Status};
 use tallyproof_querier::config::QuerierConfig;
-use tallyproof_querier::{OPERATOR, audited};
+use tallyproof_querier::{OPERATOR, audited, backed_up};
 
 const DAY_S: u64 = 24 * 3600;
 
@@ -66,8 +66,12 @@ impl Ledger {
         match self.action {
             Action::Status => print_status(&config, &operator).await?,
             Action::Backup { file } => {
+                let began = jiff::Timestamp::now();
                 let answers = operator.backup(&file).await?;
                 println!("wrote {answers} answers to {}", file.display());
+                if let Err(error) = operator.change(backed_up(began)).await {
+                    eprintln!("warning: the backup is whole, but metrics may not show it: {error}");
+                }
             }
             Action::Restore { file } => {
                 let answers = tallyproof_ledger::restore(&file, &config.data_dir, &settings.peers)?;

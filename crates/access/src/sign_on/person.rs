@@ -112,7 +112,8 @@ mod tests {
     #[test]
     fn groups_that_the_provider_left_out_are_not_taken_for_no_groups() {
         let came = |sources: &[Value]| Person::check_groups_came(&settings(), sources);
-        for token in [json!({ "_claim_names": { "groups": "src1" } }), json!({ "hasgroups": true })] {
+        for token in [json!({ "_claim_names": { "groups": "src1" } }), json!({ "hasgroups": true })]
+        {
             assert!(came(&[token.clone(), json!({})]).unwrap_err().reason.contains("left out"));
             assert!(came(&[token, json!({ "groups": [] })]).is_ok());
         }

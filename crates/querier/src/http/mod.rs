@@ -3,6 +3,7 @@
 pub mod connections;
 mod console;
 pub mod downloads;
+mod expiry;
 mod refused;
 pub mod routes;
 pub mod server;

@@ -12,6 +12,7 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
+use jiff::Timestamp;
 use rustix::process::{Resource, getrlimit, setrlimit};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -43,6 +44,7 @@ const LAST_HANDSHAKE_WITHIN: Duration = Duration::from_secs(2);
 pub struct Server {
     listener: TcpListener,
     tls: TlsAcceptor,
+    pub certificate_expiry: Option<Timestamp>,
 }
 
 impl Server {
@@ -52,10 +54,10 @@ impl Server {
         let mut files = getrlimit(Resource::Nofile);
         files.current = files.maximum;
         setrlimit(Resource::Nofile, files).ok();
-        let tls = tls(config)?;
+        let (tls, certificate_expiry) = tls(config)?;
         let listener = listen(config.listen_https)
             .with_context(|| format!("cannot listen on {}", config.listen_https))?;
-        Ok(Self { listener, tls })
+        Ok(Self { listener, tls, certificate_expiry })
     }
 
     /// Serves until `stop` resolves, and then finishes the requests in flight.
@@ -156,11 +158,12 @@ fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
-fn tls(config: &QuerierConfig) -> Result<TlsAcceptor> {
+fn tls(config: &QuerierConfig) -> Result<(TlsAcceptor, Option<Timestamp>)> {
     let (cert, key) = (config.tls_cert.display(), config.tls_key.display());
     let chain = CertificateDer::pem_slice_iter(&files::read(&config.tls_cert)?)
-        .collect::<Result<_, _>>()
+        .collect::<Result<Vec<_>, _>>()
         .with_context(|| format!("{cert} is not a PEM certificate"))?;
+    let expiry = super::expiry::of_chain(&chain);
     let private = PrivateKeyDer::from_pem_slice(&files::read(&config.tls_key)?)
         .with_context(|| format!("{key} is not a PEM private key"))?;
     let provider = tallyproof_api::tls::server_provider();
@@ -170,7 +173,7 @@ fn tls(config: &QuerierConfig) -> Result<TlsAcceptor> {
         .with_single_cert(chain, private)
         .with_context(|| format!("{cert} and {key} do not make a pair"))?;
     server.alpn_protocols = vec![b"http/1.1".to_vec()];
-    Ok(Arc::new(server).into())
+    Ok((Arc::new(server).into(), expiry))
 }
 
 #[cfg(test)]

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use axum::extract::FromRef;
+use jiff::Timestamp;
 use tallyproof_access::challenges::Challenges;
 use tallyproof_access::sign_on::SignOn;
 use tallyproof_access::tokens::TokenStore;
@@ -67,5 +68,6 @@ pub struct AppState {
     pub hunts: Arc<Shelf>,
     pub webhooks: Arc<Webhooks>,
     pub connections: Connections,
+    pub certificate_expiry: Option<Timestamp>,
     pub downloads: Arc<Downloads>,
 }

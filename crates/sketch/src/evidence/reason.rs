@@ -42,7 +42,10 @@ impl Statement {
                     "ask again, since within two check-in periods each will be heard, away or cut off",
                 ),
                 _ => (
-                    format!(", with {stores} whole {}", if stores == 1 { "store" } else { "stores" }),
+                    format!(
+                        ", with {stores} whole {}",
+                        if stores == 1 { "store" } else { "stores" }
+                    ),
                     "see `tallyproof store outages`, and confirm those that are really down",
                 ),
             },

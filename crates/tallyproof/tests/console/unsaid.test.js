@@ -241,6 +241,35 @@ test("history finds an answer by its time after the clocks have changed", async 
   assert.ok(answers.some((it) => it.where === "n == 99"));
 });
 
+test("a page offers only what its user can do, in the words of its own controls", async (t) => {
+  const { stdout } = await lab.tallyproof("ask", "true", "--json");
+  const reader = await open(t, `ask?answer=${JSON.parse(stdout).id}`, "reader");
+  await see(reader, ".hosts .badge", "sample");
+  assert.equal(await reader.getByRole("button", { name: "ask again by region" }).count(), 0);
+
+  const page = await open(t, "lists");
+  await page.getByText("Publish a list").click();
+  await page.getByLabel("Name").fill("pairs");
+  await page.getByLabel("Or paste entries").fill("from_ip,to_ip\n192.0.2.1,192.0.2.9");
+  await press(page, "Publish");
+  await see(page, ".problem", "“Doubtful entries: take”");
+
+  const unknown = await open(t, "host?name=nobody");
+  await see(unknown, ".problem", "nobody");
+  assert.doesNotMatch(await unknown.locator("main").textContent(), /Out of date/);
+});
+
+test("a doubt about what a page read only once ends when a querier confirms it", async (t) => {
+  const page = await open(t, "ask");
+  const headers = { "tallyproof-out-of-date": "true" };
+  const reply = { lists: [] };
+  await page.route("**/v1/lists", (route) => route.fulfill({ headers, json: reply }));
+  await page.getByRole("link", { name: "Lists" }).click();
+  await see(page, "#freshness", "may be out of date");
+  await page.route("**/v1/lists", (route) => route.fulfill({ json: reply }));
+  await page.locator("#freshness:empty").waitFor({ state: "attached" });
+});
+
 test("the download of an unsaved answer says how many matches it lacks", async (t) => {
   const page = await open(t, "ask?where=true");
   await lab.fault("kill", "q3", "q4", "q5");

@@ -28,6 +28,7 @@ mod lists;
 mod lost_paths;
 mod lost_requests;
 mod membership;
+mod metrics;
 mod monitor_export;
 mod monitors;
 mod moved_clones;

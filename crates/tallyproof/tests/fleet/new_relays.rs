@@ -15,6 +15,16 @@ fn await_newest_registry(rig: &Rig) {
 }
 
 #[test]
+fn a_fleet_with_no_relay_is_told_so_and_no_store_is_blamed() {
+    let mut rig = Rig::start(3, 0, 0);
+    rig.add(&["h0".into()]);
+    eventually("an answer and the outages both ask for a relay", || {
+        rig.ask("true").1["reason"].as_str().is_some_and(|it| it.contains("enrol relay"))
+            && rig.run(&["store", "outages"]).contains("It has no relay")
+    });
+}
+
+#[test]
 fn relays_get_no_paths_until_they_have_been_seen_to_work() {
     let mut rig = Rig::start(3, 3, 4);
     let paths =

@@ -13,6 +13,8 @@ use super::super::json;
 use super::{Advisory, origins};
 
 pub const WITHDRAWN: &str = "they are withdrawn";
+const HAS_INDICATORS: &str = "It also has indicators. Publish those under another name, from its \
+    key `iocs` (`--column iocs`).";
 const DAMAGED: &str = "this is no whole OSV record";
 
 #[derive(Deserialize)]
@@ -23,6 +25,13 @@ pub struct Record {
     affected: Option<Vec<Item>>,
     /// The records in a reply of OSV's API.
     vulns: Option<Vec<Self>>,
+    database_specific: Option<Extras>,
+}
+
+/// Reports of malicious packages also say where those call home.
+#[derive(Deserialize)]
+struct Extras {
+    iocs: Option<IgnoredAny>,
 }
 
 #[derive(Deserialize)]
@@ -82,6 +91,10 @@ pub fn read(record: Record, skip_damaged: bool, advisory: &mut Advisory) -> Resu
     if record.withdrawn.is_some() {
         advisory.leave_out(WITHDRAWN, &id);
         return Ok(());
+    }
+    let has_indicators = record.database_specific.is_some_and(|it| it.iocs.is_some());
+    if has_indicators && !advisory.remarks.iter().any(|it| it == HAS_INDICATORS) {
+        advisory.remarks.push(HAS_INDICATORS.into());
     }
     if items.is_empty() || items.iter().any(|it| it.package.is_none()) {
         advisory.leave_out("they name no package for some or all of what is affected", &id);

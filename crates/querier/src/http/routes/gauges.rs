@@ -14,6 +14,7 @@ use tallyproof_presence::State;
 use tallyproof_protocol::Querier;
 use tallyproof_registry::ExtraPath;
 use tallyproof_serving::metrics::{new_registry, register};
+use tallyproof_tables::backups;
 
 use crate::http::state::AppState;
 
@@ -35,6 +36,14 @@ pub async fn render(app: &AppState, secret: &str) -> String {
     gauge("ledger_term", "The Raft term, which rises at each election.", ledger.term);
     gauge("ledger_applied_index", "The last Raft entry applied here.", ledger.applied);
     gauge("ledger_answers", "Saved answers held here.", ledger.answers);
+    if let Ok(last) = backups::last(&app.ledger) {
+        let help = "When the last whole backup began, or 0 if there has been none.";
+        gauge("last_backup_timestamp_seconds", help, last.map_or(0, |it| it.as_second() as u64));
+    }
+    if let Some(expiry) = app.certificate_expiry {
+        let help = "When the HTTPS certificate that this querier serves expires.";
+        gauge("certificate_expiry_timestamp_seconds", help, expiry.as_second() as u64);
+    }
 
     let fleet = app.fleet.registry();
     gauge("registry_version", "The newest registry here.", fleet.version.into());
@@ -54,7 +63,7 @@ pub async fn render(app: &AppState, secret: &str) -> String {
     }
     gauge("check_in_period_seconds", "The fleet's setting.", fleet.settings.check_in_s.into());
     let placed = fleet.placed().count() as u64;
-    gauge("relays", "Relays in app.", placed);
+    gauge("relays", "Relays in service.", placed);
     let waiting = fleet.serving().count() as u64 - placed;
     gauge("waiting_relays", "Relays that have enrolled, and have not been seen to work.", waiting);
     let extra = Opts::new("extra_paths", "Paths round relays that are down, by what has them.");
