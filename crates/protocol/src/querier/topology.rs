@@ -20,6 +20,8 @@ pub struct Topology {
     pub(super) members: Vec<AgentId>,
     /// In order of ID, so a store's parts are together.
     pub(super) parts: Vec<Part>,
+    /// By store ID, where its parts begin. A last entry says where they all end.
+    first_parts: Vec<u32>,
     /// The members in order of part and seat.
     pub(super) hosts: Vec<(AgentId, ReceiptKey)>,
     /// By part and by seat, how many of the part's seats come before it.
@@ -92,6 +94,8 @@ impl Topology {
             }
         }
 
+        let first_part = |store| parts.partition_point(|it: &Part| it.id.store.0 < store) as u32;
+        let first_parts = (0..=registry.stores.len() as u32).map(first_part).collect();
         let routes_of =
             |relays: &[RelayId]| relays.iter().flat_map(|&it| routes_to(&registry, it)).collect();
         let stores = (0..registry.stores.len() as u32).map(StoreId);
@@ -109,6 +113,7 @@ impl Topology {
             queriers_hash,
             members,
             parts,
+            first_parts,
             hosts,
             positions,
             by_name: OnceLock::new(),
@@ -168,7 +173,14 @@ impl Topology {
     }
 
     pub(super) fn part_index(&self, id: PartId) -> Option<usize> {
-        self.parts.binary_search_by_key(&id, |part| part.id).ok()
+        let parts = self.parts_of(id.store)?;
+        let at = self.parts[parts.clone()].binary_search_by_key(&id, |part| part.id).ok()?;
+        Some(parts.start + at)
+    }
+
+    fn parts_of(&self, store: StoreId) -> Option<std::ops::Range<usize>> {
+        let &[first, end] = self.first_parts.get(store.index()..)?.first_chunk()?;
+        Some(first as usize..end as usize)
     }
 
     /// Each store that has members, with the positions of its parts.
@@ -181,9 +193,7 @@ impl Topology {
 
     /// The positions of all the parts of this part's store.
     pub(super) fn parts_beside(&self, part: usize) -> std::ops::Range<usize> {
-        let store = self.parts[part].id.store;
-        self.parts.partition_point(|it| it.id.store < store)
-            ..self.parts.partition_point(|it| it.id.store <= store)
+        self.parts_of(self.parts[part].id.store).expect("a part's store is in the registry")
     }
 
     /// The cheapest way to gather a part's receipts.

@@ -20,6 +20,12 @@ impl<T> ByPart<T> {
         self.0[part].get_or_insert_with(|| Box::new(new()))
     }
 
+    /// One field of every part's value. A loop that branched on each as it read it would wait for memory
+    /// each time.
+    pub fn gather<F: Default>(&self, field: impl Fn(&T) -> F) -> Vec<F> {
+        self.0.iter().map(|it| it.as_deref().map(&field).unwrap_or_default()).collect()
+    }
+
     pub fn parts(&self) -> impl Iterator<Item = usize> {
         self.iter().map(|it| it.0)
     }

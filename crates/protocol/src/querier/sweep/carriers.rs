@@ -1,5 +1,6 @@
 //! What each of a part's relays has brought in one sweep.
 
+use smallvec::SmallVec;
 use tallyproof_registry::RelayId;
 
 use crate::{tuning::TUNING, wire::Route};
@@ -13,7 +14,7 @@ pub struct Carriers {
     /// The relay that got the first order.
     pub primary: Option<RelayId>,
     /// The relays that have brought any new host, each with how many of those another could have brought.
-    bringers: Vec<(RelayId, usize)>,
+    bringers: SmallVec<[(RelayId, usize); 3]>,
     /// A route for each aggregate that had a wrong tag.
     spoiled: Vec<Route>,
 }
