@@ -348,9 +348,10 @@ impl OpenSweep {
         let (mut due, mut in_use) = (Vec::new(), 0);
         direct.waits.clear();
         direct.left_out.clear();
+        let all_asked = direct.asked.gather(|it| it.receipts.seats);
         for (part, flow) in self.flows.iter().enumerate() {
             let unheard = receipts.seats(part, Presence::Unheard);
-            let asked = direct.asked.get(part).map(|it| it.receipts.seats).unwrap_or_default();
+            let asked = all_asked[part];
             in_use += (asked & (unheard | receipts.bypassed[part])).len();
             if (unheard - asked).is_empty() {
                 continue;
