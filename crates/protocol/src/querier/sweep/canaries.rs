@@ -10,7 +10,7 @@ use rand::{Rng, RngExt};
 use rustc_hash::FxHashSet;
 use tallyproof_registry::StoreId;
 
-use super::{Flow, Presence, Receipts, direct::TRIES};
+use super::{Flow, Presence, Receipts, TRIES};
 use crate::{Outbox, Time, querier::paths::Paths, tuning::TUNING, wire::SignedSweep};
 
 #[derive(Default)]

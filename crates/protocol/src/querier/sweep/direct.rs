@@ -13,7 +13,7 @@ use tallyproof_registry::AgentId;
 use tallyproof_sketch::{DirectPath, Sketch, Witness};
 
 use super::{
-    Flow, OpenQuery, OpenSweep, Presence, Receipts, by_part::ByPart, canaries::Canaries,
+    Flow, OpenQuery, OpenSweep, Presence, Receipts, TRIES, by_part::ByPart, canaries::Canaries,
     replies::TEACHES_FOR,
 };
 use crate::{
@@ -31,10 +31,6 @@ use crate::{
 
 /// This long after its last flow has started, a sweep asks for all that relays are not still bringing.
 const AT_THE_LATEST: Duration = Duration::from_secs(1);
-
-/// A host is given up this long after its reply was due. Relays may never have asked it, so it gets the
-/// short patience from here. That is time for about three tries.
-pub(super) const TRIES: Duration = TUNING.short_patience.saturating_add(TUNING.shortest_pause);
 
 /// More hosts of a part than this are costly to ask one by one.
 const MANY: usize = 2 * TUNING.few_hosts;

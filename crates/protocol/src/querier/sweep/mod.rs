@@ -12,6 +12,7 @@ mod closing;
 mod direct;
 mod direct_witnesses;
 mod flow;
+mod groups;
 mod hiding;
 mod lag;
 mod learned;
@@ -62,7 +63,7 @@ use self::{
     texts::Texts,
     timeline::Milestones,
 };
-pub use self::{load::Busy, obstacle::find_obstacle, query::OpenQuery};
+pub use self::{load::Busy, obstacle::find_obstacle, query::OpenQuery, resuming::Tried};
 use super::{
     Topology,
     fleet_state::FleetState,
@@ -84,6 +85,10 @@ const TICK: Duration = Duration::from_millis(8);
 /// A tick does more with more flows and queries. So a sweep's are longer by one [`TICK`] for every so many
 /// parts, and by up to two more with many queries.
 const PARTS_PER_TICK: usize = 5000;
+
+/// A host is given up this long after its reply was due. Relays may never have asked it, so it gets the
+/// short patience from the path with no relay. That is time for about three tries.
+const TRIES: Duration = TUNING.short_patience.saturating_add(TUNING.shortest_pause);
 
 /// A sweep asks this many very slow hosts for their witnesses ahead of their receipts, at most.
 const MAX_ASKED_AHEAD: usize = 128;

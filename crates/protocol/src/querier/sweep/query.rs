@@ -11,9 +11,9 @@ use tallyproof_sketch::{
 
 use super::{
     Opened, Receipts,
+    groups::Groups,
     low_ranks::{LowRanks, Sieve},
     summons::Summons,
-    texts::Groups,
 };
 use crate::{
     Time,

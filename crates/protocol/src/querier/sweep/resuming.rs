@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use tallyproof_registry::QuerierId;
 use tallyproof_sketch::RankKey;
 
@@ -13,9 +14,10 @@ use super::{
 use crate::{
     Time,
     forwarding::OVERTIME,
-    querier::{fleet_state::FleetState, paths::Paths, takeover::Tried},
+    querier::{fleet_state::FleetState, paths::Paths},
     succession::TAKEN_OVER_AFTER,
     tuning::TUNING,
+    wire::Seats,
 };
 
 /// Witnesses wait no longer for a successor that is slow or lost. By then, one that is only cut off from
@@ -24,6 +26,14 @@ const LONGEST_HOLD: Duration = TAKEN_OVER_AFTER.saturating_add(Duration::from_mi
 
 /// Time for two orders to bring what the relays have gathered while nobody was listening.
 const FETCH: Duration = TUNING.longest_pause.saturating_mul(2);
+
+/// The first tries that a part's missing hosts have had. No answer is complete without those.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Tried {
+    pub part: usize,
+    pub by_every_relay: bool,
+    pub directly: Seats,
+}
 
 impl OpenSweep {
     /// How many times it has been resumed.

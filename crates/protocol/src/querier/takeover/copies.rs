@@ -8,7 +8,7 @@ use tallyproof_sketch::RankKey;
 
 use super::Claim;
 use crate::{
-    querier::fleet_state::Lessons,
+    querier::{fleet_state::Lessons, sweep::Tried},
     wire::{Prompt, Seats, SweepId},
 };
 
@@ -32,14 +32,6 @@ pub struct Record {
     pub is_answered: bool,
     /// For each part that still lacks hosts, in some batches.
     pub tried: Vec<Tried>,
-}
-
-/// The first tries that a part's missing hosts have had. No answer is complete without those.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Tried {
-    pub part: usize,
-    pub by_every_relay: bool,
-    pub directly: Seats,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

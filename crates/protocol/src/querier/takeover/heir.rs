@@ -6,8 +6,9 @@ use tallyproof_registry::AgentId;
 
 use super::{
     Claim,
-    copies::{Copies, OpenedQuery, Record, Tried},
+    copies::{Copies, OpenedQuery, Record},
 };
+use crate::querier::sweep::Tried;
 use crate::{
     Time,
     querier::{Event, Querier, Scope, Ticket, Topology, queue::Request, sweep::OpenSweep},

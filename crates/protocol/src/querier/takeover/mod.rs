@@ -12,7 +12,6 @@ mod testator;
 
 use serde::{Deserialize, Serialize};
 
-pub(super) use self::copies::Tried;
 pub use self::{copies::Copies, reach::Reach};
 use self::{
     heir::Heir,

@@ -7,8 +7,9 @@ use tallyproof_registry::RelayId;
 
 use super::{
     Claim,
-    copies::{Copies, OpenedQuery, Opening, Record, Tried},
+    copies::{Copies, OpenedQuery, Opening, Record},
 };
+use crate::querier::sweep::Tried;
 use crate::{
     Outbox, Time,
     querier::{

@@ -3,7 +3,6 @@
 //! The receipts have already put each match into its group, so all that is at stake here is the
 //! group's name. A text is believed only if it gives the fingerprint, whoever has brought it.
 
-mod groups;
 mod orders;
 
 use std::collections::BTreeMap;
@@ -11,9 +10,9 @@ use std::collections::BTreeMap;
 use rand::Rng;
 use tallyproof_sketch::{Sketch, values::HostValue};
 
-pub use self::groups::Groups;
 use self::orders::{Need, Owed, Start};
 use super::OpenSweep;
+use super::groups::Groups;
 use crate::{
     Outbox, Time,
     querier::{fleet_state::FleetState, paths::Paths, topology::Place},
@@ -26,9 +25,6 @@ const FEW_GROUPS: usize = Sketch::MATCHES + Sketch::NON_MATCHES;
 
 /// While they are that few, so many hosts that do not match are asked for each that relays see asked.
 const DECOYS: usize = 8;
-
-/// The most hosts that one try adds to a search.
-const MOST_AT_ONCE: usize = 16;
 
 /// By part.
 #[derive(Default)]
