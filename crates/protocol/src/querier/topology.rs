@@ -20,6 +20,8 @@ pub struct Topology {
     pub(super) members: Vec<AgentId>,
     /// In order of ID, so a store's parts are together.
     pub(super) parts: Vec<Part>,
+    /// By store ID, where its parts begin. A last entry says where they all end.
+    first_parts: Vec<u32>,
     /// The members in order of part and seat.
     pub(super) hosts: Vec<(AgentId, ReceiptKey)>,
     /// By part and by seat, how many of the part's seats come before it.
@@ -28,6 +30,7 @@ pub struct Topology {
     by_name: OnceLock<Vec<(u64, AgentId)>>,
     /// By agent ID.
     places: Vec<Option<Place>>,
+    direct_keys: Vec<Option<LinkKey>>,
     /// From each earlier ID of a member that has been moved or renamed to the ID that it has now.
     pub(super) moved: HashMap<AgentId, AgentId>,
     /// By store ID. The routes that end at one relay are together.
@@ -66,10 +69,13 @@ impl Topology {
         seated.dedup_by_key(|&mut (place, _)| place);
 
         let entry = |agent: AgentId| &registry.agents[agent.index()];
-        let receipt_key = |agent| {
-            let known = earlier.and_then(|earlier| earlier.receipt_key_for(agent, &registry));
-            known.unwrap_or_else(|| ReceiptKey::new(&registry.agent_secret(fleet, agent)))
+        let keys = |agent| {
+            earlier.and_then(|earlier| earlier.keys_for(agent, &registry)).unwrap_or_else(|| {
+                let secret = registry.agent_secret(fleet, agent);
+                (ReceiptKey::new(&secret), LinkKey::direct(&secret))
+            })
         };
+        let mut direct_keys = vec![None; registry.agents.len()];
         let (mut parts, mut hosts) = (Vec::new(), Vec::with_capacity(seated.len()));
         let (mut places, mut positions) = (vec![None; registry.agents.len()], Vec::new());
         for of_part in seated.chunk_by(|a, b| a.0.0 == b.0.0) {
@@ -82,10 +88,14 @@ impl Topology {
             for (position, &((_, seat), agent)) in (0..=u8::MAX).zip(of_part) {
                 positions[usize::from(seat)] = position;
                 places[agent.index()] = Some(Place { part, seat });
-                hosts.push((agent, receipt_key(agent)));
+                let (receipt_key, direct_key) = keys(agent);
+                hosts.push((agent, receipt_key));
+                direct_keys[agent.index()] = Some(direct_key);
             }
         }
 
+        let first_part = |store| parts.partition_point(|it: &Part| it.id.store.0 < store) as u32;
+        let first_parts = (0..=registry.stores.len() as u32).map(first_part).collect();
         let routes_of =
             |relays: &[RelayId]| relays.iter().flat_map(|&it| routes_to(&registry, it)).collect();
         let stores = (0..registry.stores.len() as u32).map(StoreId);
@@ -103,10 +113,12 @@ impl Topology {
             queriers_hash,
             members,
             parts,
+            first_parts,
             hosts,
             positions,
             by_name: OnceLock::new(),
             places,
+            direct_keys,
             moved,
             routes,
             relay_keys,
@@ -161,7 +173,14 @@ impl Topology {
     }
 
     pub(super) fn part_index(&self, id: PartId) -> Option<usize> {
-        self.parts.binary_search_by_key(&id, |part| part.id).ok()
+        let parts = self.parts_of(id.store)?;
+        let at = self.parts[parts.clone()].binary_search_by_key(&id, |part| part.id).ok()?;
+        Some(parts.start + at)
+    }
+
+    fn parts_of(&self, store: StoreId) -> Option<std::ops::Range<usize>> {
+        let &[first, end] = self.first_parts.get(store.index()..)?.first_chunk()?;
+        Some(first as usize..end as usize)
     }
 
     /// Each store that has members, with the positions of its parts.
@@ -174,9 +193,7 @@ impl Topology {
 
     /// The positions of all the parts of this part's store.
     pub(super) fn parts_beside(&self, part: usize) -> std::ops::Range<usize> {
-        let store = self.parts[part].id.store;
-        self.parts.partition_point(|it| it.id.store < store)
-            ..self.parts.partition_point(|it| it.id.store <= store)
+        self.parts_of(self.parts[part].id.store).expect("a part's store is in the registry")
     }
 
     /// The cheapest way to gather a part's receipts.
@@ -196,9 +213,15 @@ impl Topology {
         self.relay_keys.get(relay.index())?.as_ref()
     }
 
-    fn receipt_key_for(&self, agent: AgentId, newer: &Registry) -> Option<ReceiptKey> {
+    /// The key of a member's direct paths.
+    pub fn direct_key(&self, agent: AgentId) -> Option<LinkKey> {
+        *self.direct_keys.get(agent.index())?
+    }
+
+    fn keys_for(&self, agent: AgentId, newer: &Registry) -> Option<(ReceiptKey, LinkKey)> {
         let (_, key) = self.hosts[self.host_index(self.place(agent)?)];
-        (self.registry.agents[agent.index()].key == newer.agents[agent.index()].key).then_some(key)
+        let is_same = self.registry.agents[agent.index()].key == newer.agents[agent.index()].key;
+        is_same.then_some(key).zip(self.direct_key(agent))
     }
 }
 

@@ -5,11 +5,14 @@
 //! in its scope is worth waiting for, and it has its witnesses.
 
 mod agenda;
+mod by_part;
 mod canaries;
 mod carriers;
 mod closing;
 mod direct;
+mod direct_witnesses;
 mod flow;
+mod groups;
 mod hiding;
 mod lag;
 mod learned;
@@ -36,7 +39,7 @@ mod witness_orders;
 
 use std::{
     collections::{BTreeSet, HashSet},
-    sync::{Arc, OnceLock},
+    sync::Arc,
     time::Duration,
 };
 
@@ -47,6 +50,7 @@ use tallyproof_sketch::{HostCounts, QueryMask, Serial};
 use self::{
     agenda::Agenda,
     direct::Direct,
+    direct_witnesses::DirectWitnesses,
     flow::{Flow, Outlook},
     hiding::Surge,
     lag::Lag,
@@ -59,7 +63,7 @@ use self::{
     texts::Texts,
     timeline::Milestones,
 };
-pub use self::{load::Busy, obstacle::find_obstacle, query::OpenQuery};
+pub use self::{load::Busy, obstacle::find_obstacle, query::OpenQuery, resuming::Tried};
 use super::{
     Topology,
     fleet_state::FleetState,
@@ -82,6 +86,10 @@ const TICK: Duration = Duration::from_millis(8);
 /// parts, and by up to two more with many queries.
 const PARTS_PER_TICK: usize = 5000;
 
+/// A host is given up this long after its reply was due. Relays may never have asked it, so it gets the
+/// short patience from the path with no relay. That is time for about three tries.
+const TRIES: Duration = TUNING.short_patience.saturating_add(TUNING.shortest_pause);
+
 /// A sweep asks this many very slow hosts for their witnesses ahead of their receipts, at most.
 const MAX_ASKED_AHEAD: usize = 128;
 
@@ -101,6 +109,7 @@ pub struct OpenSweep {
     arrivals: Arrivals,
     pub reports: Reports,
     pub direct: Direct,
+    direct_witnesses: DirectWitnesses,
     texts: Texts,
     /// One for each answered query whose late record is still open.
     pub listeners: Vec<Listener>,
@@ -135,7 +144,6 @@ pub struct OpenSweep {
     pub uncopied_since: Option<Time>,
     tick: Duration,
     tick_at: Time,
-    counts: OnceLock<HostCounts>,
     /// The open queries that wait for no more receipts.
     pressing: QueryMask,
     /// Whether the fleet's state has been told who was heard.
@@ -241,6 +249,7 @@ impl OpenSweep {
                 counts.most_tolerated(settings.into()) as usize,
                 flows.len(),
             ),
+            direct_witnesses: DirectWitnesses::default(),
             texts: Texts::default(),
             listeners: Vec::new(),
             receipts: Arc::new(receipts),
@@ -267,7 +276,6 @@ impl OpenSweep {
             uncopied_since: None,
             tick,
             tick_at: now,
-            counts: OnceLock::new(),
             pressing: QueryMask::default(),
             is_accounted: false,
             company: 0,
@@ -310,7 +318,6 @@ impl OpenSweep {
         let is_new = now - self.started_at < 2 * self.tick;
         self.orders.send(&self.signed, is_new, &self.receipts.topology, out);
         self.tick_at = now + self.tick;
-        self.counts.take();
     }
 
     /// Works out how the flows stand all together, and which of them are still waited for.
@@ -441,7 +448,7 @@ impl OpenSweep {
         for (part, seats) in noticed.into_iter().enumerate() {
             let new = seats & self.receipts.seats(part, Presence::Unheard);
             if !new.is_empty() {
-                Arc::make_mut(&mut self.receipts).noticed[part] |= new;
+                Arc::make_mut(&mut self.receipts).take_notices(part, new);
                 self.flows[part].excuse(new);
             }
         }
@@ -451,9 +458,8 @@ impl OpenSweep {
         self.queries.iter().all(|it| it.is_answered)
     }
 
-    /// As of the end of the last tick, or later.
     pub fn counts(&self) -> HostCounts {
-        *self.counts.get_or_init(|| self.receipts.counts())
+        self.receipts.counts()
     }
 
     /// Whether it lacks more hosts than an answer may.

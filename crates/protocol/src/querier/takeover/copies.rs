@@ -8,7 +8,7 @@ use tallyproof_sketch::RankKey;
 
 use super::Claim;
 use crate::{
-    querier::fleet_state::Lessons,
+    querier::{fleet_state::Lessons, sweep::Tried},
     wire::{Prompt, Seats, SweepId},
 };
 
@@ -26,10 +26,12 @@ pub struct Copies {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Record {
     pub opening: Option<Arc<Opening>>,
-    /// The top relays' datagrams, which any querier can authenticate, and when each came.
+    /// The datagrams of top relays and of hosts, which any querier can authenticate, and when each came.
     pub replies: Vec<(Duration, Bytes)>,
     pub age: Duration,
     pub is_answered: bool,
+    /// For each part that still lacks hosts, in some batches.
+    pub tried: Vec<Tried>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -9,6 +9,9 @@ use tallyproof_sketch::{Digest, Fingerprint, MAX_GROUPS, values::HostValue};
 use crate::querier::coverage::Named;
 use crate::{Time, querier::topology::Place, wire::Seats};
 
+/// The most hosts that one try adds to a search.
+const MOST_AT_ONCE: usize = 16;
+
 /// Texts are sought in the order that their fingerprints come, until there are this many or they take
 /// this much.
 const MAX_TEXTS: usize = 12_000;
@@ -151,7 +154,7 @@ impl Groups {
     pub(super) fn widen(&mut self, group: usize, rng: &mut impl Rng) -> &[Place] {
         let Group { holders, asked, .. } = &mut self.all[group];
         let (before, all) = (*asked, holders.len());
-        *asked = all.min(before + (before + 1).min(super::MOST_AT_ONCE));
+        *asked = all.min(before + (before + 1).min(MOST_AT_ONCE));
         (before..*asked).for_each(|at| holders.swap(at, rng.random_range(at..all)));
         &holders[before..*asked]
     }
