@@ -113,8 +113,9 @@ groups:
         annotations:
           summary: Queriers cannot forward questions to the sweeper, so the fleet is doing extra work.
 
+      # Receipts that take this long leave little of the 5 s for witnesses, and for the next sweep.
       - alert: TallyproofFleetCongested
-        expr: tallyproof_sweep_seconds > 0.7 and changes(tallyproof_sweeps_started[2m]) > 0
+        expr: tallyproof_sweep_seconds > 2 and changes(tallyproof_sweeps_started[2m]) > 0
         for: 15m
         labels: {severity: ticket}
         annotations:

@@ -261,7 +261,7 @@ test("a page offers only what its user can do, in the words of its own controls"
 
 test("a doubt about what a page read only once ends when a querier confirms it", async (t) => {
   const page = await open(t, "ask");
-  const headers = { "tallyproof-out-of-date": "true" };
+  const headers = { "tallyproof-out-of-date": "true", "access-control-expose-headers": "*" };
   const reply = { lists: [] };
   await page.route("**/v1/lists", (route) => route.fulfill({ headers, json: reply }));
   await page.getByRole("link", { name: "Lists" }).click();
