@@ -200,7 +200,8 @@ mod tests {
             .with_no_client_auth()
             .with_cert_resolver(Arc::new(ResolvesServerCertUsingSni::new()));
 
-        let (server, stopped) = (Server { listener, tls: Arc::new(tls).into() }, Instant::now());
+        let server = Server { listener, tls: Arc::new(tls).into(), certificate_expiry: None };
+        let stopped = Instant::now();
         server.serve(Router::new(), &Connections::default(), async {}).await;
         assert!(stopped.elapsed() >= LAST_HANDSHAKE_WITHIN, "it had no time for its request");
         assert_eq!(caller.read(&mut [0]).unwrap(), 0);
