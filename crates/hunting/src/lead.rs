@@ -15,7 +15,7 @@ use tallyproof_membership::presence::Presence;
 use tallyproof_membership::presence::hosts::Snapshot;
 use tallyproof_monitors::webhook::Webhooks;
 use tallyproof_overlay::Overlay;
-use tallyproof_protocol::{PathState, Prompt, Querier, Topology};
+use tallyproof_protocol::{Prompt, Querier, Topology};
 use tallyproof_registry::{AgentId, QuerierId};
 use tallyproof_serving::blocking::run_blocking;
 use tallyproof_serving::deadlines::ledger_deadline;
@@ -194,7 +194,7 @@ impl Lead {
         for agents in run_blocking(on).await.chunks(ADDRESSES_AT_ONCE) {
             let ((reply, count), agents) = (oneshot::channel(), agents.to_vec());
             let read = move |querier: &mut Querier, now, _: &mut _| {
-                let lacks = |it: &&AgentId| querier.direct_path(now, **it) != PathState::Open;
+                let lacks = |it: &&AgentId| !querier.direct_path(now, **it).is_open();
                 reply.send(agents.iter().filter(lacks).count() as u32).ok();
             };
             self.overlay.tell(read).await;

@@ -5,6 +5,8 @@
 //! relays that hide few hosts fail, and relays that hide many are flagged.
 
 mod inherited;
+mod second_runs;
+mod unrelayed;
 
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
@@ -55,6 +57,9 @@ pub struct Direct {
     waits: Vec<Wait>,
     /// How many hosts of each part the bound has left unasked.
     left_out: Vec<(usize, usize)>,
+    /// The parts that have [`unrelayed`] hosts, once those have been chosen.
+    unrelayed: Option<Vec<usize>>,
+    pub second_runs: second_runs::SecondRuns,
     canaries: Canaries,
     /// The hosts that are down and have yet to be called a second time, and when that is due. `None`
     /// until they have been called.
@@ -114,6 +119,8 @@ impl Direct {
             asked: ByPart::new(parts),
             waits: Vec::new(),
             left_out: Vec::new(),
+            unrelayed: None,
+            second_runs: <_>::default(),
             canaries: Canaries::default(),
             recall: None,
         }
@@ -206,7 +213,7 @@ impl Asked {
     fn note_running(&mut self, now: Time, seats: Seats) {
         if !(seats - self.running).is_empty() {
             self.running |= seats;
-            self.heard_at = now + TUNING.wary_patience;
+            self.heard_at = self.heard_at.max(now + TUNING.wary_patience);
             self.receipts.order_at = self.receipts.order_at.min(now + TUNING.shortest_pause);
         }
     }
@@ -252,6 +259,7 @@ impl OpenSweep {
             return;
         }
         self.call_those_down(now, paths, out);
+        self.ask_unrelayed(now, paths);
         self.choose_hosts(now, paths, rng, out);
         self.choose_witnesses(now, paths);
         let (receipts, topology) = (&*self.receipts, &*self.receipts.topology);
@@ -348,7 +356,8 @@ impl OpenSweep {
         for (part, flow) in self.flows.iter().enumerate() {
             let unheard = receipts.seats(part, Presence::Unheard);
             let asked = all_asked[part];
-            in_use += (asked & (unheard | receipts.bypassed[part])).len();
+            in_use +=
+                ((asked - receipts.unrelayed[part]) & (unheard | receipts.bypassed[part])).len();
             if (unheard - asked).is_empty() {
                 continue;
             }
@@ -463,7 +472,7 @@ impl OpenSweep {
             let has_path = |&seat: &u8| paths.contact(topology.host(part, seat).0).is_some();
             let taken = &mut direct.more_witnesses[usize::from(flow.outlook.is_far)];
             let room = if is_overdue { most - *taken } else { 0 };
-            let bypassed = self.receipts.bypassed[part];
+            let bypassed = self.receipts.bypassed[part] | self.receipts.unrelayed[part];
             if room == 0 && bypassed.is_empty() {
                 continue;
             }
@@ -587,7 +596,10 @@ impl OpenSweep {
         self.queries.iter_mut().for_each(|query| query.vet(&mut new));
         let receipts = Arc::make_mut(&mut self.receipts);
         receipts.insert(&new);
-        receipts.bypassed[part] |= new.seats;
+        let unrelayed = new.seats & receipts.unrelayed[part];
+        receipts.bypassed[part] |= new.seats - unrelayed;
+        self.flows[part].absent -= unrelayed;
+        self.heard += unrelayed.len();
         self.queries.iter_mut().filter(|it| !it.is_answered).for_each(|it| it.take_receipts(&new));
         Some(())
     }
