@@ -106,6 +106,14 @@ impl Querier {
         if self.sweeps.iter().any(OpenSweep::is_backed_up) && !self.queue.has_urgent() {
             return None;
         }
+        // A store that is two sweeps behind would fall further behind with each, until none heard it.
+        let wanted = match self.sweeps.iter().rev().skip(1).any(OpenSweep::has_a_full_link) {
+            true => {
+                let late_at = self.queue.next_late(self.time_needed()).unwrap_or(Time::NEVER);
+                wanted.max(late_at.min(self.started_at + TUNING.lag))
+            }
+            false => wanted,
+        };
         // A few late stores do not hold up a question that is most likely about others.
         let matters = if self.queue.has_narrow() { Busy::Fleet } else { Busy::FewStores };
         let (limits, mut busy) =

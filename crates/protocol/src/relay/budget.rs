@@ -23,7 +23,7 @@ pub struct Budget {
     limiting: Range<Time>,
     /// The end of the latest that was more than a short burst.
     full_until: Time,
-    queued_at: Time,
+    queued_at: Option<Time>,
     /// When the newest request left that has been answered. Queues keep their order, so any older one that
     /// is unanswered was lost, or its host is slow.
     reached: Time,
@@ -42,7 +42,7 @@ impl Default for Budget {
             repaid_at: Time::default(),
             limiting: Range::default(),
             full_until: Time::default(),
-            queued_at: Time::default(),
+            queued_at: None,
             reached: Time::default(),
             replied_at: Time::default(),
             echoes: 0,
@@ -66,6 +66,12 @@ impl Budget {
     /// Whether the link is known to be narrow, and has lately been in full use.
     pub fn is_tight(&self, now: Time) -> bool {
         self.bytes_per_s.get() < TUNING.initial_budget && now - self.full_until < TUNING.lag
+    }
+
+    /// Whether the link has lately had a queue, whoever caused it. A store's relays can fill it together
+    /// while none has used up its own rate.
+    pub fn has_queued(&self, now: Time) -> bool {
+        self.queued_at.is_some_and(|at| now - at < 2 * TUNING.lag)
     }
 
     pub fn is_short(&self, now: Time) -> bool {
@@ -121,9 +127,10 @@ impl Budget {
         };
         // A rate that has been cut, and is no longer used up, goes back to where it began.
         if queue > target {
-            self.queued_at = now;
+            self.queued_at = Some(now);
         }
-        let is_idle = now - self.full_until.max(self.queued_at) > TUNING.sweep_lifetime / 2;
+        let used_at = self.full_until.max(self.queued_at.unwrap_or_default());
+        let is_idle = now - used_at > TUNING.sweep_lifetime / 2;
         if (self.echoes == 0 && is_sign)
             || (is_idle && rate < TUNING.initial_budget && queue < target)
         {

@@ -450,15 +450,27 @@ impl Job {
     }
 
     /// Copies make up for chance losses. They do not help with an outage or a dead host, and a queue they
-    /// make worse, so there only the last few hosts get them.
+    /// make worse. Several queries are a sign of load, and make every datagram longer, so they get fewer.
     fn copies(&self, is_last: bool, cx: &Context<'_>) -> u8 {
+        let (budget, is_lone) = (&*cx.budget, cx.sweep.sweep.queries() == 1);
         // A backlog that lasts passes for distance, but no link is that long.
-        let is_queued = cx.budget.queue(cx.now) > TUNING.queueing
-            || cx.budget.round_trip() > TUNING.longest_trip;
+        let is_queued =
+            budget.queue(cx.now) > TUNING.queueing || budget.round_trip() > TUNING.longest_trip;
         let is_probe =
             self.silence(cx) > Some(TUNING.longest_pause) && self.queue.len() <= TUNING.few_hosts;
-        let is_short = cx.budget.is_short(cx.now) || cx.budget.is_tight(cx.now);
-        if is_short || ((is_queued || is_probe) && !is_last) { 1 } else { TUNING.copies }
+        let is_short = budget.is_short(cx.now) || budget.is_tight(cx.now);
+        if is_short || ((is_queued || is_probe) && !is_last) {
+            return 1;
+        }
+        match is_last {
+            _ if is_lone => TUNING.copies,
+            // Nothing else checks on the relays.
+            true if cx.relay == DIRECT => TUNING.copies,
+            _ if budget.has_queued(cx.now) => 1,
+            _ if self.awaited <= 2 * TUNING.few_hosts => TUNING.copies,
+            _ if self.passes.tries > 1 || self.is_helping => 1,
+            _ => TUNING.copies - 1,
+        }
     }
 
     fn ask(

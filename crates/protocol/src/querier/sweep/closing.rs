@@ -55,7 +55,7 @@ impl OpenSweep {
     pub(super) fn usual_wait(&self) -> UsualWait {
         let (tolerated, median_trip, heard) = (self.tolerated, self.median_trip, self.heard);
         let (lag, is_paged) = (self.lag.of_most(), self.signed.pages_needed() > 1);
-        UsualWait { tolerated, median_trip, lag, heard, is_paged }
+        UsualWait { tolerated, median_trip, lag, heard, is_paged, has_company: self.company > 1 }
     }
 
     /// When a part's missing witnesses are given up. Their hosts have only just been heard, so they are

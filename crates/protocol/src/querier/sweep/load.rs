@@ -87,6 +87,11 @@ impl OpenSweep {
         Some(within(later, 0.25)?.max(growth)).filter(|_| self.heard > 0 && !self.is_cut_short)
     }
 
+    /// Whether the fleet has done most of it, and the load has left some store far behind.
+    pub fn has_a_full_link(&self) -> bool {
+        self.survey.has_a_full_link && self.company > 1 && self.has_the_bulk()
+    }
+
     /// Whether nine hosts in ten have been heard, so that little work is left.
     pub fn has_the_bulk(&self) -> bool {
         self.survey.pending * 9 < self.heard

@@ -18,7 +18,7 @@ const RETRY: Duration = Duration::from_millis(280);
 pub struct Terms {
     /// How late a host may be that has never been late before.
     pub patience: Duration,
-    /// No news, and no patience, prolongs a wait beyond this. Only the whole fleet's lateness does.
+    /// No patience prolongs a wait beyond this. Only lateness that load explains does.
     pub last_moment: Time,
     pub deadline: Time,
 }
@@ -32,6 +32,8 @@ pub struct UsualWait {
     pub heard: usize,
     /// Whether a host may have to ask for the sweep's pages before it can reply.
     pub is_paged: bool,
+    /// Whether several queries have been open at once.
+    pub has_company: bool,
 }
 
 impl UsualWait {
@@ -41,9 +43,11 @@ impl UsualWait {
         let (expected, resting) = (flow.expected & missing, flow.resting & missing);
         let mut until = Time::default();
         let mut allow = |time| until = until.max(time);
-        // Half of the time that is left stays for the witnesses.
+        // Other queries may have filled this part's link. Half of the time that is left stays for witnesses.
+        let own_lag = if self.has_company { flow.news_at - flow.due_at() } else { Duration::ZERO };
+        let lateness = self.lag.max(own_lag);
         let last_moment =
-            terms.last_moment + self.lag.min((terms.deadline - terms.last_moment) / 2);
+            terms.last_moment + lateness.min((terms.deadline - terms.last_moment) / 2);
         let quiet_since = flow.news_at.max(flow.due_behind(self.lag));
         let silent_for = |it: Duration| {
             (quiet_since + it).min(last_moment.max(flow.due_at() + it.min(LONGEST_OUTAGE)))
@@ -159,10 +163,17 @@ mod tests {
     }
 
     fn waits_in_a_late_fleet(flow: &Flow, lag: Duration) -> Time {
+        waits_by(UsualWait { lag, ..alone() }, flow)
+    }
+
+    fn alone() -> UsualWait {
+        let (lag, is_paged, has_company) = Default::default();
+        UsualWait { tolerated: 8000, median_trip: TRIP, lag, heard: 400_000, is_paged, has_company }
+    }
+
+    fn waits_by(rule: UsualWait, flow: &Flow) -> Time {
         let terms =
             Terms { patience: TUNING.short_patience, last_moment: at(3000), deadline: at(4300) };
-        let rule =
-            UsualWait { tolerated: 8000, median_trip: TRIP, lag, heard: 400_000, is_paged: false };
         rule.of(flow, flow.expected | flow.absent, terms).0
     }
 
@@ -204,6 +215,16 @@ mod tests {
         let mut flow = flow(Seats::default());
         (0..20).for_each(|seat| flow.hear(at(200 * u64::from(seat)), Seats::only(seat)));
         assert_eq!(waits_until(&flow), at(3000));
+    }
+
+    #[test]
+    fn in_company_the_last_host_of_a_late_part_has_its_patience_until_halfway_to_the_deadline() {
+        let until = [2900, 3500].map(|bulk_ms| {
+            let mut flow = flow(Seats::default());
+            flow.hear(at(bulk_ms), seats(0..99));
+            waits_by(UsualWait { has_company: true, ..alone() }, &flow)
+        });
+        assert_eq!(until, [at(3240), at(3650)]);
     }
 
     #[test]

@@ -33,6 +33,8 @@ pub struct Survey {
     testifying: usize,
     owing: usize,
     late_witnesses: usize,
+    /// Whether some store's link is too narrow for what it is asked. Its hosts then come a few at a time.
+    pub has_a_full_link: bool,
     /// Whether three parts in four are silent, and the scouts too. The fleet is then dark or stalled, and
     /// repeats for the other silent parts would be useless or worse.
     pub is_stalled: bool,
@@ -54,6 +56,9 @@ impl Survey {
                     usize::from(store.replace(outlook.store) != Some(outlook.store));
                 survey.pending += flow.expected.len();
             }
+            survey.has_a_full_link |= flow.expected.len() > 2 * TUNING.few_hosts
+                && flow.due_at() + TUNING.lag / 2 <= now
+                && now - flow.news_at < TUNING.short_patience;
             survey.resting += flow.resting.len();
             survey.testifying += usize::from(testimony.orders.tries > 0);
             survey.owing += usize::from(!testimony.owed.is_empty());

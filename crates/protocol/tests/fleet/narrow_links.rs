@@ -1,0 +1,49 @@
+//! Load on a store whose link is far narrower than the others'.
+
+use std::collections::BTreeSet;
+
+use tallyproof_protocol::wire::Request;
+
+use crate::{
+    batching::ask_together,
+    world::{BUDGET, World, assert_exactly, ms},
+};
+
+#[test]
+fn a_store_that_cannot_carry_sweep_upon_sweep_leaves_at_most_one_host_in_ten_thousand_unheard() {
+    let mut world = World::with_stores(3000, 15, 12, 3, 1);
+    world.warm_up();
+    world.narrow(0, 800);
+    let tickets = Vec::from_iter((0..80).map(|n| {
+        world.pass(ms(100));
+        world.submit(&format!("n < 8 && n != {}", 100 + n)).unwrap()
+    }));
+    world.pass(BUDGET);
+    let answers = tickets.iter().map(|it| world.replies[it].as_ref().expect("none is refused"));
+    let unheard = Vec::from_iter(answers.map(|it| it.unheard_count));
+    assert!(unheard.iter().sum::<u64>() * 10_000 <= 80 * 3000, "{unheard:?}");
+}
+
+#[test]
+fn many_very_slow_hosts_of_one_store_do_not_each_sign_for_every_query_of_a_wide_sweep() {
+    let mut world = World::with_stores(1200, 6, 12, 3, 1);
+    world.warm_up();
+    let first = world.agent_port(0);
+    let is_slow = move |port: usize| port >= first && (port - first).is_multiple_of(60);
+    world.hold_back(is_slow, 1350);
+    for _ in 0..2 {
+        world.ask("n == 1");
+        world.wait(2);
+    }
+    let asked = world.tap(move |sent| match sent.request() {
+        Some(Request::Witness(it)) if is_slow(sent.to()) => {
+            Vec::from_iter(it.queries.iter().map(|query| (sent.to(), query)))
+        }
+        _ => Vec::new(),
+    });
+    let questions = Vec::from_iter((1..=20).map(|n| format!("n == {n}")));
+    ask_together(&mut world, &questions).iter().for_each(|it| assert_exactly(it, 1));
+    // The samples of 88 hosts draw about 30 of the 400 that these could sign.
+    let witnesses = BTreeSet::from_iter(asked.try_iter()).len();
+    assert!(witnesses < 100, "{witnesses} witnesses");
+}
