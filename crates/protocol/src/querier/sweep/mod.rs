@@ -93,6 +93,10 @@ const TRIES: Duration = TUNING.short_patience.saturating_add(TUNING.shortest_pau
 /// A sweep asks this many very slow hosts for their witnesses ahead of their receipts, at most.
 const MAX_ASKED_AHEAD: usize = 128;
 
+/// Each of them signs for every query. With several, no store is asked ahead that could owe more witnesses
+/// than this. They would fill a narrow link, and so make more of its hosts seem slow.
+const MAX_AHEAD_IN_A_STORE: usize = 32;
+
 pub struct OpenSweep {
     pub signed: SignedSweep,
     pub started_at: Time,
@@ -416,6 +420,11 @@ impl OpenSweep {
         for &part in &self.awaited {
             if self.asked_ahead >= MAX_ASKED_AHEAD {
                 return;
+            }
+            let store = &self.flows[self.receipts.topology.parts_beside(part)];
+            let very_slow: usize = store.iter().map(|it| it.outlook.very_slow.len()).sum();
+            if self.queries.len() > 1 && very_slow * self.queries.len() > MAX_AHEAD_IN_A_STORE {
+                continue;
             }
             let flow = &mut self.flows[part];
             let late = flow.outlook.very_slow & flow.expected;
