@@ -68,7 +68,7 @@ pub struct AppState {
     pub hunts: Arc<Shelf>,
     pub webhooks: Arc<Webhooks>,
     pub connections: Connections,
-    pub tunnels: Arc<Tunnels>,
     pub certificate_expiry: Option<Timestamp>,
+    pub tunnels: Arc<Tunnels>,
     pub downloads: Arc<Downloads>,
 }
