@@ -97,10 +97,14 @@ async fn replace(node: &Node, raft: &Raft, vote: Vote, cause: Cause, slot: Durat
         // A transfer to the leader itself only ends the lease, for the rest of this term.
         _ = raft.handle_transfer_leader(TransferLeaderRequest::new(vote, leader, None)).await;
     }
-    let fittest = node.peers.links().fittest().clone();
     let (mut followers, poor): (Vec<_>, Vec<_>) = (node.config.peers.keys().copied())
-        .filter(|id| *id != leader && (cause != Cause::PoorlyLinked || fittest.contains(id)))
+        .filter(|id| *id != leader)
         .partition(|id| !node.is_poorly_linked(*id));
+    if cause == Cause::PoorlyLinked {
+        // The rest stand too, since only the longest log can win.
+        let links = node.peers.links();
+        followers.sort_by_key(|id| !links.fittest().contains(id));
+    }
     followers = followers.repeat(SLOTS_EACH);
     followers.extend(poor.into_iter().filter(|_| cause != Cause::PoorlyLinked));
     let mut pause = FIRST_SLOT;

@@ -207,7 +207,7 @@ impl Links {
         self.poor_until.keys().copied().collect()
     }
 
-    /// Those that may take the lead from a poorly linked querier: willing, with sound links to a majority,
+    /// Those that stand first to take the lead from a poorly linked querier: willing, with sound links to a majority,
     /// and not pausing unless all such are.
     pub fn fittest(&self) -> &BTreeSet<NodeId> {
         &self.fittest

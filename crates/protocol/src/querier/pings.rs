@@ -35,7 +35,7 @@ const WHILE_LISTENING: u64 = 15;
 /// A busy relay may be behind by this many.
 const PONGS_ON_THEIR_WAY: u64 = 15;
 /// A relay that is silent for fewer pings than this may only be restarting, and is not gone round.
-/// The other queriers then ping it for 15 more.
+/// The other queriers then ping it for 15 more. A fleet that has no route left does not wait for that.
 const PINGS_TO_STAY_DOWN: u64 = 35;
 /// Hosts take up to this many to find a relay that is back.
 const PINGS_TO_SETTLE: u64 = 150;
@@ -194,10 +194,11 @@ impl Pings {
         }
     }
 
-    fn pulse(&self, relay: RelayId) -> Pulse {
+    fn pulse(&self, relay: RelayId, can_wait: bool) -> Pulse {
         let Some(link) = self.links.get(&relay) else { return Pulse::Unknown };
         let is_recent = self.sent - link.heard_after <= 2 * TO_LOWER_RELAYS.1;
-        if self.is_down(relay) && self.sent - link.missed_from >= PINGS_TO_STAY_DOWN {
+        let has_stayed_down = self.sent - link.missed_from >= PINGS_TO_STAY_DOWN;
+        if self.is_down(relay) && (has_stayed_down || !can_wait) {
             Pulse::Down
         } else if self.is_silent(relay) || !link.has_answered || !is_recent {
             Pulse::Unknown
@@ -281,8 +282,10 @@ impl Querier {
     /// By relay. `None` unless this querier is watching the fleet, and some relay answers it.
     pub fn pulses(&self) -> Option<Vec<Pulse>> {
         let (pings, relays) = (&self.fleet.pings, 0..self.topology.registry.relays.len() as u32);
+        let mut tops = self.topology.registry.placed().filter(|it| it.1.parents.is_empty());
+        let can_wait = !tops.all(|it| pings.is_down(it.0)) || self.stores_with_a_route() > 0;
         (self.idle_sweep.is_some() && !pings.is_cut_off())
-            .then(|| relays.map(|it| pings.pulse(RelayId(it))).collect())
+            .then(|| relays.map(|it| pings.pulse(RelayId(it), can_wait)).collect())
     }
 
     /// Whether the relay has been heard since it was last pinged.

@@ -4,8 +4,8 @@
 //! 2. The sweeper names a successor, to which it copies its sweeps.
 //! 3. Once a majority has missed the sweeper's beats, the successor begins a reign. If that is lost
 //!    too, the others do in turn. Beats do not depend on sweeps, so no overload leads to this.
-//! 4. The sweeper hands over when another is clearly fitter, or when it must stop. It then finishes its
-//!    open sweeps itself.
+//! 4. The sweeper hands over when another is clearly fitter, or when it must stop. It finishes its open
+//!    sweeps itself, unless their answers are in danger there.
 //!
 //! No answer relies on there being only one sweeper. A mistake here costs only time.
 
@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::fitness::Readiness;
 use self::fitness::{Fitness, Lead};
-use crate::{Reach, Time};
+use crate::{Reach, Time, tuning::TUNING};
 
 /// The sweeper beats this often, and so does a querier that has begun to miss it.
 pub const TICK: Duration = Duration::from_millis(50);
@@ -63,6 +63,8 @@ pub struct Succession<Id> {
     /// Whether this querier's answers are poor, and another's were too.
     blames_fleet: bool,
     is_retiring: bool,
+    /// Until when it may have open sweeps from before it handed over.
+    finishes_until: Time,
     ticked_at: Time,
     /// How many beats have been sent, and when the next is due.
     beats: u32,
@@ -73,7 +75,7 @@ pub struct Succession<Id> {
 pub struct Reign<Id> {
     pub epoch: u32,
     pub sweeper: Id,
-    /// The last sweeper, if it handed over in order to stop. Its open sweeps stay with it.
+    /// The last sweeper, if its open sweeps stay with it.
     pub retiring: Option<Id>,
 }
 
@@ -138,6 +140,7 @@ impl<Id: Copy + Ord> Succession<Id> {
             blames_load_until: Time::default(),
             blames_fleet: false,
             is_retiring: false,
+            finishes_until: Time::default(),
             ticked_at,
             beats,
             beat_at,
@@ -148,7 +151,7 @@ impl<Id: Copy + Ord> Succession<Id> {
         let is_seen = self.ticked_at - self.sweeper_seen_at < OUT_OF_TOUCH_AFTER;
         let sweeper = self.reign.map(|it| it.sweeper).filter(|_| is_seen);
         let is_at_work = |id: &Id| match self.peers.get(id) {
-            None => self.is_retiring,
+            None => self.is_finishing(),
             Some(peer) => {
                 peer.as_ref().is_some_and(|it| self.ticked_at - it.heard_at < TAKEN_OVER_AFTER)
             }
@@ -213,7 +216,7 @@ impl<Id: Copy + Ord> Succession<Id> {
         self.fitness.peer_loss_percent =
             losses.into_iter().take(self.peers_for_majority()).next_back().unwrap_or(0);
         if self.is_turn_to_take_over(now) {
-            self.begin_reign(now, self.own);
+            self.begin_reign(now, self.own, false);
         }
         let is_sweeper = self.reign.is_some_and(|it| it.sweeper == self.own);
         if is_sweeper {
@@ -221,7 +224,7 @@ impl<Id: Copy + Ord> Succession<Id> {
         }
         let silence = now - self.sweeper_seen_at;
         let is_anxious = (2 * TICK..2 * OUT_OF_TOUCH_AFTER).contains(&silence);
-        if now < self.beat_at && !is_sweeper && !is_anxious && !self.is_retiring {
+        if now < self.beat_at && !is_sweeper && !is_anxious && !self.is_finishing() {
             return Vec::new();
         }
         (self.beats, self.beat_at) = (self.beats + 1, now + RESTING_BEAT);
@@ -236,6 +239,10 @@ impl<Id: Copy + Ord> Succession<Id> {
             fitness: self.fitness,
         };
         self.peers.iter().map(|(&id, peer)| (id, beat(peer))).collect()
+    }
+
+    fn is_finishing(&self) -> bool {
+        self.is_retiring || self.ticked_at < self.finishes_until
     }
 
     /// A querier that was itself frozen has had no chance to hear the others.
@@ -310,12 +317,15 @@ impl<Id: Copy + Ord> Succession<Id> {
         if let Some((_, rival)) = rival.filter(|_| must_go) {
             tracing::warn!(?own, other = ?rival.latest.fitness, "handing over to a fitter querier");
         }
+        // Resuming a sweep costs it time, which a slight lead does not make up.
+        let is_sound = rival.is_some_and(|(_, it)| it.leads_since[1].is_none())
+            && !self.fitness.fleet.answers_poorly;
         self.successor = rival.map(|it| it.0).or_else(|| self.choose_successor());
         if let Some(successor) = self.successor.filter(|_| must_go) {
             let is_at_once = self.handed_at.is_some_and(|it| now - it < self.rest + WIDE_LEAD_FOR);
             let is_chased = is_at_once && self.fitness.readiness == Readiness::Ready;
             let rest = if is_chased { LONGEST_REST.min(3 * self.rest) } else { REST };
-            self.begin_reign(now, successor);
+            self.begin_reign(now, successor, is_sound || self.is_retiring);
             self.rest = rest;
         }
     }
@@ -349,9 +359,12 @@ impl<Id: Copy + Ord> Succession<Id> {
         all.iter().copied().filter(|it| !is_outdone(it)).collect()
     }
 
-    fn begin_reign(&mut self, now: Time, sweeper: Id) {
+    fn begin_reign(&mut self, now: Time, sweeper: Id, keeps_its_sweeps: bool) {
+        if keeps_its_sweeps {
+            self.finishes_until = now + TUNING.sweep_lifetime;
+        }
         let epoch = self.reign.map_or(0, |it| it.epoch).saturating_add(1);
-        self.follow(now, Reign { epoch, sweeper, retiring: self.is_retiring.then_some(self.own) });
+        self.follow(now, Reign { epoch, sweeper, retiring: keeps_its_sweeps.then_some(self.own) });
     }
 
     fn follow(&mut self, now: Time, reign: Reign<Id>) {

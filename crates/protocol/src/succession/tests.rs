@@ -300,6 +300,21 @@ fn a_sweeper_that_retires_is_said_to_be_finishing_for_as_long_as_it_is_heard() {
 }
 
 #[test]
+fn a_sweeper_that_is_only_slightly_outdone_keeps_its_open_sweeps_unless_it_answers_poorly() {
+    for answers_poorly in [false, true] {
+        let mut five = Five::new(1);
+        five.all[0].set_fitness(Readiness::Ready, Reach { top_relays: 5, answers_poorly, ..SOUND });
+        five.pass(3500);
+        assert_ne!(five.reign_of(0..5).sweeper, 0);
+        for _ in 0..45 {
+            let finishing = (!answers_poorly).then_some(0);
+            assert!(five.all.iter().all(|it| it.roles().finishing == finishing));
+            five.pass(100);
+        }
+    }
+}
+
+#[test]
 fn a_poorly_linked_sweeper_hands_over_at_once_to_the_querier_that_has_its_sweeps() {
     for seed in 0..SEEDS {
         let mut five = Five::new(seed);

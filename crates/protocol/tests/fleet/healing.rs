@@ -72,6 +72,16 @@ fn a_dead_layer_is_gone_round_until_it_returns_and_no_relay_is_named() {
 }
 
 #[test]
+fn dead_top_relays_are_gone_round_within_two_seconds_only_if_no_route_is_left() {
+    for spared in [0, 1] {
+        let mut world = watched(30, 1);
+        world.kill(&in_layer(&world, 0)[spared..]);
+        run(&mut world, 2);
+        assert_eq!(world.registry.extra_paths.is_empty(), spared > 0);
+    }
+}
+
+#[test]
 fn relays_that_die_for_a_moment_or_for_long_are_not_named() {
     let mut world = watched(200, 2);
     for (first, seconds) in [1, 2, 3, 5, 8, 25].into_iter().enumerate() {

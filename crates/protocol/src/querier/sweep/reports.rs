@@ -179,6 +179,19 @@ impl Reports {
         route.iter().all(|&relay| self.has_crossed(relay))
     }
 
+    /// Verifies all that is waiting side by side, for the next [`Self::check`]. A resumed sweep has thousands
+    /// of witnesses at once, and can order nothing until it knows which it lacks.
+    pub fn verify_all(&mut self, queries: &mut [OpenQuery], topology: &Topology, cores: &Cores) {
+        let (mut put_off, mut jobs) = (Vec::new(), Vec::new());
+        while let Some(batch) = self.next_batch(queries, &mut put_off) {
+            self.in_flight.extend(batch.hosts());
+            jobs.push((batch.verifier(queries, &topology.registry), batch));
+        }
+        self.unchecked.extend(put_off);
+        let run = |(verify, batch)| (batch, Cores::default().start(Urgency::First, verify));
+        self.verifying.extend(cores.map(jobs, run));
+    }
+
     /// Adds the witnesses of valid reports to their queries, and returns the query and host of
     /// each that was lacking. A report with an invalid witness is rejected whole. What other threads
     /// have yet to verify is left for the next call.
