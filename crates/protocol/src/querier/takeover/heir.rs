@@ -150,6 +150,7 @@ impl Querier {
             })
         });
         let sweep = &mut self.sweeps[at];
+        sweep.reports.verify_all(&mut sweep.queries, &sweep.receipts.topology, &self.cores);
         sweep.check_replies(now, &mut self.fleet, &self.cores.waiting());
         let frames = replies.iter().filter_map(|it| Frame::parse(&it.1));
         for frame in frames.filter(|it| it.kind == Kind::FromAgent) {
