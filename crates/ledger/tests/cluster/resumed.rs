@@ -190,6 +190,8 @@ async fn a_confirmed_change_stays_on_a_disk_that_a_resumed_leader_reaches_from_i
         cluster.at(leader).hand_over(1).await;
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
+    // Querier 4 could not be elected with a shorter log than 5's.
+    cluster.assert_all_hold(0..1).await;
     cluster.cuts.separate(&[1, 2, 3], &[4, 5]);
     cluster.cuts.set_delay(Duration::from_millis(30));
     cluster.at(1).change(Change::new().put(AUDIT, "revoked", ""), long_deadline()).await.unwrap();
