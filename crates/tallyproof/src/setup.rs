@@ -144,6 +144,8 @@ impl Init {
         }
         println!("  export TALLYPROOF_CONFIG={dir}/client.toml   # it has the first admin token");
         println!("  tallyproof token create rollout --role agent --expires-in 7d");
+        println!("  on each host, with that token: tallyproof-agent enrol --store NAME --run");
+        println!("A small fleet needs no relay, and can gain some later.");
         Ok(())
     }
 }

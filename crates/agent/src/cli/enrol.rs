@@ -32,6 +32,10 @@ pub struct EnrolAgent {
     /// This machine is a disk image. Keep the token, and have each copy enrol when it first starts
     #[arg(long, conflicts_with_all = ["moves", "new_identity"])]
     pub(crate) at_first_boot: bool,
+    /// Then run the agent, in the foreground
+    #[cfg(unix)]
+    #[arg(long, conflicts_with_all = ["at_first_boot", "new_identity"])]
+    run: bool,
 }
 
 impl EnrolAgent {
@@ -44,6 +48,11 @@ impl EnrolAgent {
             );
             return Ok(());
         }
+        #[cfg(unix)]
+        if self.run {
+            let enrol = |dir: &_, data_dir: &_, fleet: &_| self.enrol(dir, data_dir, fleet);
+            return Err(become_agent(&enrolling.call("agent", enrol)?).into());
+        }
         enrolling.run("agent", command, |dir, data_dir, fleet| self.enrol(dir, data_dir, fleet))
     }
 
@@ -54,7 +63,7 @@ impl EnrolAgent {
         data_dir: &Path,
         fleet: &ClientConfig,
     ) -> Result<PathBuf> {
-        let Self { host, store, region, moves, new_identity, at_first_boot } = self;
+        let Self { host, store, region, moves, new_identity, at_first_boot, .. } = self;
         // The MSI gives an empty value for a property that was left out.
         let [host, store, region] = [host, store, region].map(|it| it.filter(|it| !it.is_empty()));
         let labels = Labels { host, store, region };
@@ -70,4 +79,15 @@ impl EnrolAgent {
         println!("This host is {}, in store {}, region {}.", it.host, it.store, it.region);
         Ok(config)
     }
+}
+
+/// Starts this program afresh as the agent, which then has no token in its memory or its environment.
+#[cfg(unix)]
+fn become_agent(config: &Path) -> std::io::Error {
+    use std::os::unix::process::CommandExt;
+
+    std::env::current_exe().map_or_else(std::convert::identity, |program| {
+        let mut agent = std::process::Command::new(program);
+        agent.args(["agent", "--config"]).arg(config).env_remove("TALLYPROOF_TOKEN").exec()
+    })
 }

@@ -93,7 +93,7 @@ impl Client {
         }
         let http = https_agent(config.ca_cert.as_deref())?
             .no_delay(true)
-            .proxy(proxy::choose(config.proxy.as_deref())?)
+            .proxy(proxy::choose(config.proxy.as_deref(), &config.url)?)
             .input_buffer_size(32 << 10)
             .output_buffer_size(16 << 10)
             .max_idle_connections(256)

@@ -6,35 +6,52 @@ use std::net::TcpStream;
 
 use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use ureq::{Proxy, ProxyProtocol};
+use ureq::{Proxy, ProxyBuilder, ProxyProtocol};
 
 const MAX_REPLY_BYTES: usize = 16 << 10;
 
-/// The `configured` proxy, or else the one in `HTTPS_PROXY`, for all hosts but those in `NO_PROXY`.
-pub fn choose(configured: Option<&str>) -> Result<Option<Proxy>> {
+/// A proxy that the environment names is on another machine as a rule, where these mean something else.
+const LOOPBACK: [&str; 3] = ["localhost", "127.*", "::1"];
+
+/// The `configured` proxy, or else the one in `HTTPS_PROXY`, for reaching these queriers.
+pub fn choose(configured: Option<&str>, urls: &[String]) -> Result<Option<Proxy>> {
     let var = |names: [&str; 2]| {
         names.into_iter().filter_map(|it| env::var(it).ok()).find(|it| !it.is_empty())
     };
     match (configured, var(["HTTPS_PROXY", "https_proxy"])) {
-        (Some(url), _) => parse(url, "").context("cannot use `proxy`").map(Some),
+        (Some(url), _) => Ok(Some(parse(url).context("cannot use `proxy`")?.build()?)),
         (None, Some(url)) => {
             let exempt = var(["NO_PROXY", "no_proxy"]).unwrap_or_default();
-            parse(&url, &exempt).context("cannot use HTTPS_PROXY").map(Some)
+            from_environment(&url, &exempt, urls).context("cannot use HTTPS_PROXY")
         }
         (None, None) => Ok(None),
     }
 }
 
+/// Loopback and the `exempt` hosts bypass it. If all the queriers do, it may be of any kind.
+fn from_environment(url: &str, exempt: &str, queriers: &[String]) -> Result<Option<Proxy>> {
+    let exempting = |proxy: ProxyBuilder| {
+        let names = exempt.split(',').map(str::trim).filter(|it| !it.is_empty());
+        // As for curl, a domain stands for the hosts within it too.
+        let names = names.chain(LOOPBACK).flat_map(|it| [it.into(), format!(".{it}")]);
+        names.fold(proxy, |proxy, it| proxy.no_proxy(&it)).build()
+    };
+    let any = exempting(Proxy::builder(ProxyProtocol::Http))?;
+    if queriers.iter().all(|it| it.parse().is_ok_and(|it| any.is_no_proxy(&it))) {
+        return Ok(None);
+    }
+    Ok(Some(exempting(parse(url)?)?))
+}
+
 /// The URL may hold a password, so no error repeats it.
-fn parse(url: &str, exempt: &str) -> Result<Proxy> {
+fn parse(url: &str) -> Result<ProxyBuilder> {
     let given = Proxy::new(url).ok().filter(|it| it.protocol() == ProxyProtocol::Http);
     let given = given.context("write it as http://[USER:PASSWORD@]HOST:PORT")?;
-    let mut proxy = Proxy::builder(ProxyProtocol::Http).host(given.host()).port(given.port());
-    if let Some(user) = given.username() {
-        proxy = proxy.username(user).password(given.password().unwrap_or_default());
-    }
-    let exempt = exempt.split(',').map(str::trim).filter(|it| !it.is_empty());
-    Ok(exempt.fold(proxy, |proxy, it| proxy.no_proxy(it)).build()?)
+    let proxy = Proxy::builder(ProxyProtocol::Http).host(given.host()).port(given.port());
+    Ok(match given.username() {
+        Some(user) => proxy.username(user).password(given.password().unwrap_or_default()),
+        None => proxy,
+    })
 }
 
 /// Has the proxy at the other end of `stream` connect it to `target`. `ureq` does this for requests, but
@@ -63,15 +80,26 @@ pub fn connect_through(proxy: &Proxy, stream: &mut TcpStream, target: &str) -> R
 mod tests {
     use super::*;
 
+    const SOCKS: &str = "socks5://till:secret@proxy.example";
+
     #[test]
     fn a_proxy_keeps_its_password_and_its_exemptions_and_no_error_shows_the_password() {
-        let proxy =
-            parse("http://till:s%40cret@proxy.example:3128", "q1.example, .inside").unwrap();
+        let urls = ["q1.example", "q2.inside:7000", "127.0.0.1:7441", "q3.example", "q4.outside"];
+        let urls = urls.map(|it| format!("https://{it}"));
+        let url = "http://till:s%40cret@proxy.example:3128";
+        let proxy = from_environment(url, "q1.example, inside, side", &urls).unwrap().unwrap();
         assert_eq!((proxy.port(), proxy.password()), (3128, Some("s@cret")));
-        let is_exempt = |url: &str| proxy.is_no_proxy(&url.parse().unwrap());
-        let urls = ["https://q1.example", "https://q2.inside:7000", "https://q3.example"];
-        assert_eq!(urls.map(is_exempt), [true, true, false]);
-        let error = parse("socks5://till:secret@proxy.example", "").unwrap_err();
+        let is_exempt = |url: &String| proxy.is_no_proxy(&url.parse().unwrap());
+        assert_eq!(urls.each_ref().map(is_exempt), [true, true, true, false, false]);
+        let error = from_environment(SOCKS, "", &urls).unwrap_err();
         assert!(!format!("{error:#}").contains("secret"));
+    }
+
+    #[test]
+    fn queriers_on_loopback_are_reached_directly_whatever_proxy_the_environment_names() {
+        let urls = ["localhost", "127.0.0.2", "[::1]"].map(|it| format!("https://{it}:7441"));
+        for url in ["http://proxy.example:3128", SOCKS] {
+            assert!(from_environment(url, "", &urls).unwrap().is_none());
+        }
     }
 }

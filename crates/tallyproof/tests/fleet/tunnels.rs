@@ -130,6 +130,19 @@ fn a_fleet_with_no_relay_gives_verified_answers_and_can_gain_one_later() {
     await_verified(&rig, 8);
 }
 
+#[test]
+fn one_command_enrols_a_host_and_runs_its_agent_without_the_token() {
+    let rig = Rig::start(3, 0, 0);
+    let token = rig.run(&["token", "create", "rollout", "--role", "agent"]);
+    let mut agent = rig.command(&["enrol", "agent", "--dir", "h0", "--store", "office", "--run"]);
+    agent.env("TALLYPROOF_TOKEN", token.trim()).env("RUNTIME_DIRECTORY", rig.path("run"));
+    let mut agent = agent.spawn().unwrap();
+    await_verified(&rig, 1);
+    let environment = fs::read_to_string(format!("/proc/{}/environ", agent.id()));
+    agent.kill().and_then(|()| agent.wait()).unwrap();
+    assert!(!environment.unwrap().contains(token.trim()));
+}
+
 /// The copy knows that it is one, and can tell no querier.
 fn assert_a_copy_with_no_https_is_found(mut rig: Rig, listen_udp: &str) {
     let udp = AgentConfig::load(&rig.path("h0/agent.toml")).unwrap().listen_udp;
