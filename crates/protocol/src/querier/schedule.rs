@@ -107,7 +107,8 @@ impl Querier {
             return None;
         }
         // A store that is two sweeps behind would fall further behind with each, until none heard it.
-        let wanted = match self.sweeps.iter().rev().skip(1).any(OpenSweep::has_a_full_link) {
+        let is_behind = self.sweeps.iter().rev().skip(1).any(OpenSweep::has_a_full_link);
+        let wanted = match is_behind && !self.queue.has_narrow() {
             true => {
                 let late_at = self.queue.next_late(self.time_needed()).unwrap_or(Time::NEVER);
                 wanted.max(late_at.min(self.started_at + TUNING.lag))

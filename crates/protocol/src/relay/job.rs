@@ -462,12 +462,15 @@ impl Job {
         if is_short || ((is_queued || is_probe) && !is_last) {
             return 1;
         }
+        // Witnesses have less time, and are seldom many.
+        let lacks_many_receipts =
+            matches!(self.goods, Goods::Receipts(_)) && self.awaited > 2 * TUNING.few_hosts;
         match is_last {
             _ if is_lone => TUNING.copies,
             // Nothing else checks on the relays.
             true if cx.relay == DIRECT => TUNING.copies,
             _ if budget.has_queued(cx.now) => 1,
-            _ if self.awaited <= 2 * TUNING.few_hosts => TUNING.copies,
+            _ if !lacks_many_receipts => TUNING.copies,
             _ if self.passes.tries > 1 || self.is_helping => 1,
             _ => TUNING.copies - 1,
         }
