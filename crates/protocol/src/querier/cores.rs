@@ -7,6 +7,9 @@ use std::sync::{Arc, Mutex};
 
 use rayon::{ThreadPool, prelude::*};
 
+/// Fewer things are freed faster than a thread is woken.
+const WORTH_DISCARDING: usize = 64;
+
 /// By default, only the thread that calls the querier.
 #[derive(Default)]
 pub struct Cores {
@@ -71,6 +74,13 @@ impl Cores {
             *result.lock().expect("no holder panics") = Some(done);
         });
         pending
+    }
+
+    /// Frees it on another thread. What other threads have allocated is slow to free.
+    pub(super) fn discard<T: Send + 'static>(&self, waste: Vec<T>) {
+        if waste.len() >= WORTH_DISCARDING {
+            self.start(Urgency::Later, || drop(waste));
+        }
     }
 
     pub(super) fn map<T: Send, R: Send>(

@@ -12,6 +12,7 @@ use std::{
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use tallyproof_registry::{AgentId, Registry, RelayId, StoreId};
 use tallyproof_sketch::Proof;
 
@@ -350,7 +351,7 @@ impl FleetState {
 
     /// The routes to a part that avoid every relay in quarantine. A relay is reached through a top
     /// relay that answers no pings only if it has no other.
-    pub fn routes<'a>(&self, topology: &'a Topology, part: usize) -> Vec<&'a Route> {
+    pub fn routes<'a>(&self, topology: &'a Topology, part: usize) -> SmallVec<[&'a Route; 9]> {
         let open = || topology.routes(part).iter().filter(|route| self.is_open(route));
         let works = |route: &Route| self.pings.is_in_reach(route[0]);
         let has_better = |route: &Route| open().any(|it| it.last() == route.last() && works(it));

@@ -52,12 +52,12 @@ impl OpenSweep {
     }
 
     fn better_primaries(&self) -> impl Iterator<Item = (PartId, RelayId)> {
-        let flows = self.receipts.topology.parts.iter().zip(&self.flows);
+        let flows = self.receipts.topology.parts.iter().zip(self.flows.iter());
         flows.filter_map(|(part, flow)| Some((part.id, flow.carriers.better_primary(flow.heard)?)))
     }
 
     fn lost_parts(&self) -> impl Iterator<Item = PartId> {
-        let flows = self.receipts.topology.parts.iter().zip(&self.flows);
+        let flows = self.receipts.topology.parts.iter().zip(self.flows.iter());
         flows.filter(|(_, it)| it.is_silent() && it.lacks_most()).map(|it| it.0.id)
     }
 

@@ -12,6 +12,7 @@ mod closing;
 mod direct;
 mod direct_witnesses;
 mod flow;
+mod flows;
 mod groups;
 mod hiding;
 mod lag;
@@ -52,6 +53,7 @@ use self::{
     direct::Direct,
     direct_witnesses::DirectWitnesses,
     flow::{Flow, Outlook},
+    flows::Flows,
     hiding::Surge,
     lag::Lag,
     opening::Arrivals,
@@ -117,8 +119,7 @@ pub struct OpenSweep {
     texts: Texts,
     /// One for each answered query whose late record is still open.
     pub listeners: Vec<Listener>,
-    /// By part.
-    flows: Vec<Flow>,
+    flows: Flows,
     /// The parts that lack some host, and that some query could still wait for. News puts a part back.
     short: Vec<usize>,
     /// Those that a query with the usual patience still waits for.
@@ -289,7 +290,7 @@ impl OpenSweep {
             is_on_time: false,
             is_cut_short: false,
             freezes: Freezes::default(),
-            flows,
+            flows: Flows::new(flows),
         }
     }
 
@@ -328,7 +329,7 @@ impl OpenSweep {
     fn review(&mut self, now: Time, fleet: &FleetState) {
         let topology = Arc::clone(&self.receipts.topology);
         self.note_milestones(now);
-        let survey = Survey::new(now, &self.flows, self.signed.sweep.serial.number);
+        let survey = Survey::new(now, &mut self.flows, self.signed.sweep.serial.number);
         // Only the scouts were repeated, so the silence of the others has said little so far.
         if std::mem::replace(&mut self.survey, survey).is_stalled && !survey.is_stalled {
             (0..self.flows.len()).for_each(|part| self.wait_anew(now, part));
@@ -377,13 +378,17 @@ impl OpenSweep {
             return;
         }
         for &part in &self.short {
-            let flow = &mut self.flows[part];
+            let flow = &self.flows[part];
             if !flow.lacks_most() && !flow.expected.is_empty() {
                 let learned = fleet.learned(self.receipts.topology.parts[part].id);
-                let very_slow = learned.very_slow.at(now) & flow.expected;
-                flow.outlook.slow |= learned.slow.at(now) & flow.expected;
-                flow.missed = learned.missed;
-                flow.outlook.very_slow |= very_slow;
+                let slow = flow.outlook.slow | (learned.slow.at(now) & flow.expected);
+                let very_slow =
+                    flow.outlook.very_slow | (learned.very_slow.at(now) & flow.expected);
+                let new = (slow, very_slow, learned.missed);
+                if new != (flow.outlook.slow, flow.outlook.very_slow, flow.missed) {
+                    let flow = &mut self.flows[part];
+                    (flow.outlook.slow, flow.outlook.very_slow, flow.missed) = new;
+                }
             }
         }
     }
@@ -418,6 +423,10 @@ impl OpenSweep {
     fn ask_ahead(&mut self, now: Time) {
         let is_lagging = self.is_lagging();
         for &part in &self.awaited {
+            let late = self.flows[part].outlook.very_slow & self.flows[part].expected;
+            if late.is_empty() {
+                continue;
+            }
             if self.asked_ahead >= MAX_ASKED_AHEAD {
                 return;
             }
@@ -427,7 +436,6 @@ impl OpenSweep {
                 continue;
             }
             let flow = &mut self.flows[part];
-            let late = flow.outlook.very_slow & flow.expected;
             let has_room = !is_lagging && !flow.lacks_most();
             let most = if has_room { MAX_ASKED_AHEAD - self.asked_ahead } else { 0 };
             if flow.orders.tries < 2

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use super::{Flow, Opened, Presence, Receipts, carriers::Carriers, low_ranks::Sieve};
+use super::{Flow, Opened, Presence, Receipts, carriers::Carriers, flows::Flows, low_ranks::Sieve};
 use crate::{
     Time,
     querier::{
@@ -103,7 +103,7 @@ impl Arrivals {
     pub fn open(
         &mut self,
         now: Time,
-        flows: &mut [Flow],
+        flows: &mut Flows,
         sweep @ (receipts, ..): Sweep<'_>,
         cores: &Cores,
     ) -> Vec<(Arrival, Opened)> {

@@ -101,6 +101,7 @@ impl OpenSweep {
             let open = self.queries.iter_mut().filter(|it| !it.is_answered);
             open.for_each(|query| query.take_receipts(new));
         }
+        cores.discard(opened);
 
         let topology = &*self.receipts.topology;
         for (at, query, witness) in

@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use arrayvec::ArrayVec;
+use smallvec::SmallVec;
 use tallyproof_registry::{QuerierId, RelayId};
 
 use super::survey::ROUTES_TO_RELAY;
@@ -14,6 +16,9 @@ use crate::{
 
 /// How many times a round crosses the network, over all its routes together.
 const COPIES_PER_ROUND: usize = 9;
+
+/// The routes that one round takes to one relay.
+type ToRelay<'a> = ArrayVec<&'a Route, ROUTES_TO_RELAY>;
 
 /// The orders that are about to leave, by top relay.
 #[derive(Default)]
@@ -38,8 +43,8 @@ pub fn routes<'a>(
     part: usize,
     round: usize,
     is_repeat: bool,
-) -> Vec<Vec<&'a Route>> {
-    let mut tops = Vec::new();
+) -> SmallVec<[ToRelay<'a>; 3]> {
+    let mut tops = SmallVec::<[RelayId; 3]>::new();
     let to_relay = |all: &[&'a Route]| {
         let (start, taken) = (part + round, all.len().min(ROUTES_TO_RELAY));
         let is_new = |&at: &usize| is_repeat || !tops.contains(&all[at % all.len()][0]);
@@ -52,8 +57,8 @@ pub fn routes<'a>(
 
 /// The fewer routes a round takes, the more copies each of them carries. One may be the only route
 /// that works, so each carries enough to get through on its own.
-pub fn copies(relays: &[Vec<&Route>]) -> u8 {
-    let routes = relays.iter().map(Vec::len).sum::<usize>().max(1);
+pub fn copies(relays: &[ToRelay<'_>]) -> u8 {
+    let routes = relays.iter().map(ToRelay::len).sum::<usize>().max(1);
     COPIES_PER_ROUND.div_ceil(routes).clamp(TUNING.copies.into(), MAX_COPIES.into()) as u8
 }
 
