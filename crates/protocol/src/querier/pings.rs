@@ -3,11 +3,9 @@
 //! Only an authentic, fresh pong counts. So a relay can misrepresent its own link, but not the link
 //! of any other relay.
 
-use std::{
-    collections::{BTreeSet, HashMap},
-    time::Duration,
-};
+use std::{collections::BTreeSet, time::Duration};
 
+use rustc_hash::FxHashMap;
 use tallyproof_registry::{Bytes, Pulse, RelayId};
 
 use super::{Querier, Topology, receipts::Presence};
@@ -55,7 +53,7 @@ pub struct Pings {
     /// The number of the latest ping. Numbers start at random, so that a pong for one querier
     /// cannot be replayed to another.
     sent: u64,
-    links: HashMap<RelayId, Link>,
+    links: FxHashMap<RelayId, Link>,
     /// How many consecutive pings were sent while sweeps heard nobody.
     while_silent: u32,
     /// The value of `sent` at the latest pong from any relay.

@@ -361,6 +361,11 @@ impl OpenSweep {
             if (unheard - asked).is_empty() {
                 continue;
             }
+            let is_given_up = self.awaited.binary_search(&part).is_err();
+            let has_nobody = |reachable: Seats| ((reachable & unheard) - asked).is_empty();
+            if is_given_up && direct.reachable[part].is_some_and(has_nobody) {
+                continue;
+            }
             let is_pressed = || {
                 only_just_fits(TUNING.longest_trip)
                     && flow.due_at() <= now
@@ -369,9 +374,7 @@ impl OpenSweep {
             // While its relays are still bringing many, asking for those again would only fill a narrow link.
             let is_streaming = (unheard & flow.expected).len() > TUNING.few_hosts
                 && now < flow.news_at + flow.outlook.trip;
-            let is_needed = is_final && !is_streaming
-                || self.awaited.binary_search(&part).is_err()
-                || is_pressed();
+            let is_needed = is_final && !is_streaming || is_given_up || is_pressed();
             // Many hosts cost more to ask for again, so they wait for the other relays.
             let is_quiet = match flow.expected.len() > MANY {
                 _ if flow.expected.is_empty() => flow.is_overdue(now),
@@ -462,9 +465,7 @@ impl OpenSweep {
         let (is_lagging, needy) = (self.is_lagging(), self.needy_queries());
         let most = MAX_OVERDUE * (1 + self.queries.len() / QUERIES_PER_SAMPLE);
         let (direct, topology) = (&mut self.direct, &*self.receipts.topology);
-        for (part, flow) in
-            self.flows.iter().enumerate().filter(|it| !it.1.testimony.owed.is_empty())
-        {
+        for (part, flow) in self.flows.owing() {
             let asked = direct.asked.get(part).map(|it| it.witnesses.seats).unwrap_or_default();
             let overdue_at =
                 flow.testimony.requested_at + flow.outlook.trip + TUNING.short_patience;

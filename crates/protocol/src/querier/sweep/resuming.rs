@@ -118,7 +118,7 @@ impl OpenSweep {
         fleet: &FleetState,
     ) {
         self.orders.informed.clear();
-        for flow in &mut self.flows {
+        for flow in self.flows.iter_mut() {
             if flow.phase == Phase::Primary && flow.heard == 0 && !flow.is_overdue(now) {
                 flow.start_at(now);
             } else if flow.lacks_bulk() {
@@ -126,7 +126,7 @@ impl OpenSweep {
                 flow.news_at = flow.news_at.max((now - (TUNING.long_patience / 2).into()).into());
             }
         }
-        self.survey = Survey::new(now, &self.flows, self.signed.sweep.serial.number);
+        self.survey = Survey::new(now, &mut self.flows, self.signed.sweep.serial.number);
         for part in 0..self.flows.len() {
             let flow = &self.flows[part];
             if flow.phase == Phase::Primary && !(flow.expected | flow.absent).is_empty() {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::flow::Flow;
+use super::flows::Flows;
 use crate::{Time, tuning::TUNING};
 
 /// A round takes up to this many routes to each relay.
@@ -41,40 +41,26 @@ pub struct Survey {
 }
 
 impl Survey {
-    pub fn new(now: Time, flows: &[Flow], sweep: u32) -> Self {
+    pub fn new(now: Time, flows: &mut Flows, sweep: u32) -> Self {
         let mut survey = Self { parts: flows.len(), ..Self::default() };
         let mut store = None;
         let (mut due, mut scouts, mut silent_scouts) = (0, 0, 0);
-        for (part, flow) in flows.iter().enumerate() {
-            let (testimony, outlook) = (&flow.testimony, &flow.outlook);
-            let owes = !testimony.owed.is_empty()
-                && testimony.requested_at + outlook.trip + outlook.slack <= now;
-            if flow.lacks_bulk()
-                && (!outlook.is_far || flow.due_at() + TUNING.short_patience <= now)
-            {
-                survey.pending_stores +=
-                    usize::from(store.replace(outlook.store) != Some(outlook.store));
-                survey.pending += flow.expected.len();
+        for (part, flow) in flows.standings(now).enumerate() {
+            if flow.pending > 0 {
+                survey.pending_stores += usize::from(store.replace(flow.store) != Some(flow.store));
+                survey.pending += usize::from(flow.pending);
             }
-            survey.has_a_full_link |= flow.expected.len() > 2 * TUNING.few_hosts
-                && flow.due_at() + TUNING.lag / 2 <= now
-                && now - flow.news_at < TUNING.short_patience;
-            survey.resting += flow.resting.len();
-            survey.testifying += usize::from(testimony.orders.tries > 0);
-            survey.owing += usize::from(!testimony.owed.is_empty());
-            survey.late_witnesses += usize::from(
-                owes && now - testimony.requested_at > outlook.trip + TUNING.short_patience,
-            );
-            if flow.due_at() <= now && (flow.heard > 0 || flow.is_silent()) {
-                let is_scout = survey.is_scout(part, sweep);
-                let is_checked =
-                    testimony.repeats > 0 && now - testimony.orders.sent_at < TUNING.short_patience;
-                survey.lacking += usize::from(owes || is_checked || !flow.expected.is_empty());
-                survey.silent += usize::from(flow.is_silent());
-                survey.short += usize::from(!flow.expected.is_empty());
-                (due, scouts) = (due + 1, scouts + usize::from(is_scout));
-                silent_scouts += usize::from(is_scout && flow.is_silent());
-            }
+            survey.has_a_full_link |= flow.has_a_full_link;
+            survey.resting += usize::from(flow.resting);
+            survey.testifying += usize::from(flow.is_testifying);
+            survey.owing += usize::from(flow.is_owing);
+            survey.late_witnesses += usize::from(flow.has_late_witnesses);
+            survey.lacking += usize::from(flow.is_lacking);
+            survey.silent += usize::from(flow.is_silent);
+            survey.short += usize::from(flow.is_short);
+            let is_scout = flow.is_due && survey.is_scout(part, sweep);
+            (due, scouts) = (due + usize::from(flow.is_due), scouts + usize::from(is_scout));
+            silent_scouts += usize::from(is_scout && flow.is_silent);
         }
         survey.is_stalled =
             survey.silent > (due * 3 / 4).max(TUNING.few_hosts) && silent_scouts * 4 >= scouts * 3;
