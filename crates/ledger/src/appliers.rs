@@ -16,7 +16,7 @@ use tokio::sync::Mutex;
 
 use crate::consensus::{LEASE, LeaderId};
 use crate::node::{Node, Raft};
-use crate::peers::{Reply, Request};
+use crate::peers::{Lane, Reply, Request};
 use crate::{NodeId, Revision, Unavailable};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -49,7 +49,8 @@ async fn await_peer(node: &Node, raft: &Raft, peer: NodeId, term: LeaderId, chan
         let (peers, wanted) = (node.peers.clone(), own.unwrap_or(0).max(change));
         // It outlives a caller that has its majority, or the connection would be closed.
         let call = tokio::spawn(async move {
-            let reply = peers.call(peer, &Request::Applied(wanted), 2 * LEASE).await;
+            let reply =
+                peers.call_on(Lane::Applied, peer, &Request::Applied(wanted), 2 * LEASE).await;
             let has_applied = matches!(reply, Ok(Reply::Noted));
             match has_applied {
                 true => *known = Some((term, wanted)),

@@ -95,7 +95,10 @@ pub fn check_append(
     raft: &Raft,
     append: &AppendEntriesRequest<Types>,
 ) -> Result<(), Unavailable> {
-    let Some(applied) = raft.metrics().borrow_watched().last_applied else { return Ok(()) };
+    let metrics = raft.metrics().borrow_watched().clone();
+    // A deposed leader may send what was never committed, which Raft refuses.
+    let is_current = append.vote.leader_id >= metrics.vote.leader_id;
+    let Some(applied) = metrics.last_applied.filter(|_| is_current) else { return Ok(()) };
     let mut sent = append.entries.iter().map(|it| it.log_id).chain(append.prev_log_id);
     match sent.any(|it| it.index <= applied.index && it > applied) {
         true => Err(note_parting(node, append.vote.leader_id.node_id)),

@@ -44,6 +44,8 @@ pub enum Lane {
     /// Small and frequent messages, whose delay matters.
     Signals,
     Pulses(u32),
+    /// Its calls wait for the peer's disk, and one that times out must not close Raft's connections.
+    Applied,
 }
 
 impl Lane {
@@ -51,7 +53,7 @@ impl Lane {
         match self {
             Lane::Ledger | Lane::Signals => 16,
             Lane::Calls => 64,
-            Lane::Pulses(_) => 1,
+            Lane::Pulses(_) | Lane::Applied => 1,
         }
     }
 }
