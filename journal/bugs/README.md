@@ -483,79 +483,4 @@ Models found these too.
 
 ## Still open
 
-[The README](../../README.md#known-issues) ranks these. The second table has older bugs, mostly of load and timing, few of which have been attempted again.
-
-| | Bug | Expected failure | What was tried |
-|--:|---|---|---|
-| 31 | A restore forgets matches first heard since its backup. They stay in the interval, but their silence makes no answer `suspect`. | `an_answer_says_that_a_restore_has_forgotten_the_matches_since_its_backup` | The rows are large, and name hosts by ID. The table's restore test takes its backup after the match. |
-| new | Most hosts of a store that is over 3 s slow are not asked, so they are in no late record. It says that it is not complete if it lacks most of the store. | `every_host_of_a_slow_store_is_in_the_late_record` | not tried: it touches the relays' guard against overload |
-| K18 | On a host with no recorder, a socket in a network namespace that no thread is in passes for one that is not bound. | `a_listener_in_a_namespace_that_no_thread_is_in_is_seen` | `/proc` shows the two alike: ../every-kind-of-socket.md |
-| new | A querier that has read only one other's clock goes by the later of the two. | `one_fast_clock_moves_nothing_even_if_only_two_have_been_read` | Nothing shows which is wrong: ../second-reading-of-the-rules.md |
-| new | A thread that has unshared its files is not read if its process's lists come to over 256 files, and either it has just as many as the first thread or Linux is older than 6.2. Its sockets that are in no table (Unix, vsock, SCTP, unbound) are missing. | none | `kcmp` would tell, but takes unsafe code: ../every-kind-of-socket.md |
-| new | These are a plain no with no warning: a published list's package with an architecture; a pattern that fits only a source's name, in `packages`; and an osquery column or `os.id` that is not near the host's own. | none | Nearer slips now fail: ../questions-that-can-only-say-no.md |
-| 78 | On a host with any `exclude`, an overlay with relative layers is not hashed, as before. | `an_exclusion_elsewhere_hides_no_overlay_with_relative_layers` | Undone, since a layer may be excluded. |
-| 87, 96 | Before Linux 6.8, a partition that is rewritten with an image of fixed times, and mounted again within one boot, may keep its old hashes. | `a_rewritten_image_gets_new_stamps_on_a_kernel_that_reuses_mounts_ids` | The boot's ID, the mount's ID and the disk's sequence number are used, but the mount's ID is not unique there. |
-| 83 | On Windows, a program that is changed with its size and time kept keeps its old `sha256`. From reading the code. | none | Not tried: it needs real Windows. |
-| new | An excluded directory is read through an overlay's layer that was unmounted, if a later mount hides another layer of that overlay. From reading the code. | none | A hidden layer is judged by its name, or every host with `systemd-sysext` would lose `clean`: ../what-a-scan-did-not-read.md |
-| 62 | On Windows, `exclude` is not followed through junctions: name the real directory. | none | The scanner cannot tell a junction's owner, and following a user's would let it blind the scan. |
-| console 7 | An answer does not say which question its earlier matches matched, and its signed reason says "probably match". | `silent_matches_of_another_question_are_not_said_to_probably_match` | Reworded only (r3-console-07). |
-| K2 | If every keeper is cut off and no other relay shows that, a restore finishes without that time's revocations, unless a host or relay that enrolled then calls. | `a_revocation_that_no_keeper_has_taken_warns_that_a_restore_would_lose_it` | A later certificate now reopens the restore; r3-k02-every-keeper-is-cut-off.md says why the rest cannot be found. |
-| K5 | A copy of a disk that was shut down cleanly says no for its original, until that starts. | `a_stopped_disk_whose_exact_copy_took_over_is_found_when_it_starts` | Same bytes as a restart: ../handover.md |
-| K7 | Under a hidden hypervisor, a guest with a maker's address passes for physical. | `a_guest_whose_hypervisor_is_hidden_is_found_once_it_runs_beside_its_copy` | Same bytes as a write filter: ../handover.md |
-| K8 | A copy of an agent's memory that keeps its cards' addresses is not found before its next check-in. | `a_copy_of_an_agents_memory_is_found_at_the_next_check_in` | ../handover.md |
-| K24 | With no keepsakes, or over 16,384 changed hosts, a later host is outside every answer after `restore confirm` until it calls. | a_confirmed_restore_names_what_it_may_lack_and_takes_back_an_unrecorded_host_that_calls, `a_keepsake_that_has_no_room_for_a_host_does_not_claim_to_reach_back_to_it` | The first is impossible (r3-k24). Keepsakes in pieces: not built. |
-| J11 | `seen` has no gap for early boot, a boot that wrote to neither the journal nor wtmp, or a clock that is never set right. | none | ../missed-boots.md |
-| new | A program other than Firefox that gives itself a name of 15 bytes or more still fails `name.contains(...)`. | `a_name_of_just_15_bytes_that_a_program_gives_itself_is_whole` | Nothing shows the rest. |
-| J21 | Relays that keep late receipts coming until the deadline, or hide only from shared sweeps, or both stall and drop, or hide under a fifth of a late fleet, still get refusals and not `suspect`. Never `verified`. | `nor_does_keeping_late_receipts_coming_until_the_deadline` | r3-k36 |
-| K31 | A relay is not named for forgeries beyond its quota, which reach no querier. | `a_relay_that_forges_only_after_using_up_its_quota_is_named` | Sampling weighed on paper, not built: r3-k32. |
-| K21 | A forgotten, stolen agent whose seat was reused can have a relay with a lost registry version named as an unproven forger. | `a_stolen_agent_that_the_queriers_forgot_cannot_get_its_relay_named` | The same bytes as an unsigned forgery: r3-k32. |
-| K20 | A relay that changes its address twice in a day is named the second time. | `nor_is_one_that_moves_twice_in_a_day` | Or a dropper could renew the wait. |
-| new | If relays hide a host while a flood takes most of the path with no relay, an answer can be `verified` without it, and give no warning. | `an_answer_says_that_the_path_was_down_if_a_flood_lets_only_one_datagram_through` | [Its entry](a-flood-that-lets-one-reply-through.md) |
-| new | At 20% loss, a hidden host that is just back from an outage is missed about once in 4,000 tries. | none | [Two calls](../calling-hosts-that-are-down.md) |
-| new | By reading, a run that was dismissed before a backup can say no until its check-in, if it resumes within five minutes of a restore. A stray from just before the disks were lost can be missing. | none | [What keepsakes hold](../runs-in-keepsakes.md#what-is-left) |
-| new | After rapid restarts, the doubt `clones` can last 30 s with nothing listed. | none | [Not changed](../overtaken-receipts.md#results) |
-| new | A dropper that answers no pings is never named. | none | It looks dead, and is [gone round](../healing.md#who-is-named). |
-| new | A sweeper whose link passes pings, but loses the witnesses or some hosts, gives two `suspect` answers and those of the next 3 s before it hands over. | none | [Its limits](../takeover.md#limits) |
-| new | A stall of 3 s or more, on a machine that serves a few stores, makes answers `suspect` or refused until its backlog has gone. | `a_stall_of_three_seconds_costs_no_question_that_is_asked_once_it_is_over` | [Shorter ones cost none](../local-trouble.md) |
-| new | An agent of 0.2.1 gives no value for a group. | none | Its matches are [counted under `too_old`](../extensions.md). |
-| new | A monitor's `last_matched_at` is empty for a host that was silent at the upgrade. | none | [No time was saved](../when-a-host-last-matched.md) |
-| J29, J30 | 429 at a new leader, or after a crash of many hosts, was seen on the draft core. | none | Like scenes pass in virtual time (own_time.rs). The seeds were not replayed. The first 429s of the audit of 5e564613 look like K49's pace, copied to the new leader; the audit was not repeated. |
-| K48 | A question can be refused if the sweeper and its successor are lost together late in it. | none | The loss of the sweeper alone [is mended](new-a-frozen-leaders-answer-is-thrown-away.md). |
-| J46 | A host that starts in an outage of the queriers fails questions for up to 75 s after it. | `a_host_of_a_large_fleet_asks_for_leave_soon_after_an_outage` | Not built: a retry at the first sweep would have every such host call at once. |
-| K34 | At 400,000 uneven agents and 600 a minute, 4 of 900 were refused. A starved machine has not been tried again. | none | r3-k34, and [the latest runs](../where-the-time-goes.md) |
-| K35 | In 0.2.1, with loss in bursts of 200 ms at that size and rate, 39% were verified and the rest refused. On a starved machine, some are refused at 50 a minute too. | none | r3-k34: sweeps count as overloaded with half the cores idle |
-| K47 | Items much larger than 10,000 addresses probably still spoil answers at 400,000 hosts on one machine. | none | not measured again |
-| J28 | If 30% of 400,000 hosts stop in one instant, with agents of 0.2.1 or no direct path, answers are `suspect` until their notices are saved. | `answers_are_verified_while_the_notices_of_hosts_that_stopped_together_come_in` | [Farewells](../farewells.md) mend it for the others |
-| new | If 400,000 hosts start within seconds, queriers drop millions of knocks, which are repeated. | none | traced, no fix: r3-new-knocks-overflow-at-the-start.md |
-| J32 | Answers warn that the path with no relay was down while any unheard host has not knocked since the querier started. | `a_host_that_died_before_the_querier_started_is_no_sign_that_the_path_is_down` | Left: such a host looks like one that is hidden behind a firewall, and tests require that warning. |
-| K57 | On a slow link the direct path can leave a host in reach unheard. | `a_large_store_on_a_slow_link_is_heard_in_two_sweeps_at_once_with_the_direct_path_open` | Not traced. It fails 1 to 2 s after many hosts return. Seed 9,704,651 now passes, perhaps only since its losses moved. |
-| K28, J18, J19 | A session keeps its role for eight hours. A host that is revoked after four rotations in a day reads questions for up to an hour. | `a session ends when the provider lowers its role`, `a_host_that_is_revoked_after_four_rotations_soon_stops_reading_too` | Refresh tokens would fix the first, and are not built: r3-k26. |
-| J26, J33, J34 | Lists reach a large store slowly on a slow link, and its knocks may be rarer than a NAT remembers. | none | Not attempted. |
-| K1, J2 | A machine resumed from memory under a hypervisor that advances its raw clock votes as if it had forgotten nothing: changes can be lost, and with two and a third holder down, an answer gives 404. | `what_queriers_forget_in_a_resumption_that_nothing_shows_stays_on_the_other_disks` | Checkpointed processes are now noticed. The rest looks like a pause: r3-k1. |
-| 5 | A rollback of only the last 10 s of answers (minutes in a large fleet) is not noticed. | `an_answer_that_an_unnoticed_rollback_lost_is_missing_and_its_id_goes_to_no_other` | The same bytes as a restart: r3-005. |
-| K12 | Where the path with no relay is blocked, one relay can hide a host that is 0.2 s late from a large count. | `a_slightly_late_host_that_one_relay_hides_where_the_path_is_blocked_is_listed_with_a_warning` | Built and undone: it moved the limit to 0.7 s, and doubled the wait after each crash. r3-k09 |
-| K15 | A flood of questions pushes out an outbreak that only its own token has asked about. | `an_outbreak_outlasts_the_flood_of_its_own_token` | Other tokens' outbreaks are now kept. |
-| K16 | On Windows, hashes pass over the files that Windows keeps locked, and a process's `sha256` trusts sizes and times. | none | Other locked files are gaps, and scans go by the change journal. Not run on real Windows. |
-| new | Questions about a list that changes faster than it spreads (40 s at 400,000) stay `incomplete`. | `a_list_that_changes_faster_than_it_spreads_is_whole_on_every_host_now_and_then` | The cost of K47. |
-| J41, J42 | On some seeds, questions in quick succession cost more requests than they should. Some other tests of timing fail on other draws. None gives a wrong count. | `nor_do_they_multiply_it_on_any_seed` | [strict-checks](../strict-checks.md), and [the other draws](failures-on-other-draws.md) |
-| K25 | Monitors with no idle time saved, as at a new sweeper, still rest through a silence. | `healthy_monitors_ask_again_in_time_although_nothing_shows_a_silence_that_begins_in_their_rest` | r3-k25 |
-| new | A copy is believed if it is its host's first run with a secret. | `a_guest_is_believed_once_at_its_upgrade_and_a_copy_from_before_that_is_not` | ../handover.md |
-| new | Beyond 256 differential queries in one epoch, dead ones keep new ones out. A dropped snapshot query that runs less often than `max_age_s` can be denied after a new epoch. Before Linux 5.8, a sandbox's bound file leaves hash scans `unreadable`. | none | r3-new-sandbox-fails-hash-scans.md |
-| new | After a restore, hosts that are switched off are unheard until they start, so answers can be `suspect`, and no alarm ends, until then. | `a_host_that_has_switched_off_since_the_backup_is_still_taken_to_be_off` | Keepsakes would change with every notice: r3-new-restore-revives-ended-notices.md |
-| new | For 75 s after a querier starts without the hosts' addresses, a small count is `incomplete` while a host is unheard, and its reason says that time ran out. | none | The cost of K9's fix. It breaks the audit's D1: [its runs](../audit-of-0.2.1.md). |
-| new | A late record can say that it is not complete when no querier failed, as at a rotation of the keys. | none | Seen twice by the audit's A21, and not traced: [its runs](../audit-of-0.2.1.md). |
-| new | At 400,000 honest agents, 3 of 921 answers were `suspect`, after a restart and while hosts switched off and on. One rolling restart refused 2 of 20, and one fleet of 20,000 gave 10 `suspect` in its first 50. | none | Not traced: [the runs](../full-size-after-the-fixes.md#a-days-events). |
-
-| | Older bug | Expected failure | What was tried |
-|--:|---|---|---|
-| 1 | At 400,000 agents on one machine, with loss in bursts and a tenth of the relays dead, a few of 200 questions a minute can be refused, as 5 of 97 were in the latest run, and most can be if other programs share the machine. A sudden load far beyond what a fleet can take can leave it over 15 s behind, with nearly all questions refused and the odd one `suspect`. Lateness with any other cause is taken for overload too. Relays that make most stores late and hide hosts can keep nine questions in ten refused, at five a second. The answers that are given are `suspect`. | `so_are_those_of_a_fleet_that_is_three_times_slower_still`, `nor_has_a_larger_fleet_that_stays_slow` | [Its entry](01-collapse.md) |
-| K4 | If damage destroys the last copy of a change, no keepsake has it, and an operator accepts that, it may have been a revocation. Monitors that relied on it, and tokens that it may have revoked, must be made again by hand, and a file lists them. | none | [Its entry](../spare-versions.md) |
-| 10 | A host that is late for the first time is left out of one answer if it is over 1.4 s slower than its store, or over 0.3 s if six or more other hosts match, or it is back from a silence and has yet to check in. One that is always over 2.5 s slower is added only to a count of five or less, and one over about 3.4 s to none. It is listed as unheard, and the interval holds it. | `a_host_that_is_late_for_the_first_time_is_in_a_large_count_too` | [Its entry](10-late-host-never-counted.md) |
-| 26 | A running program that watches the scanner can hide a file by deleting it and putting it back elsewhere, or by moving it through directories that it makes during the scan. On a file server that does not keep directories' change times, it need only move the file before each listing, and on a large or slow one a file that moves all the time may escape by luck. | `a_file_that_is_deleted_and_written_again_elsewhere_is_read_once_it_stays`, `a_file_that_dodges_listings_is_read_once_it_stays_where_directories_keep_no_times` | [Its entry](26-renamed-file-hides.md) |
-| 72 | A store with only one honest, lossy route can still go unheard while over three tenths of the stores are silent, or over a tenth in a fleet that is behind, or if outages on that route meet every try for over 2 s, or for over 1.3 s the first time. It is then listed, in the answer and among the outages until the next sweep, and the interval allows for it. If only its witnesses are lost, it is counted, and the answer can be `suspect`. | `witnesses_outlast_bursts_on_the_only_honest_route`, `a_store_that_has_just_been_left_one_route_outlasts_a_long_burst_of_losses` | [Its entry](72-stores-with-an-honest-route.md) |
-| 79 | A store on a satellite link that loses everything for 3 s is left out of that answer, since its replies would come too late. It is listed as unheard, and the interval holds it. One that comes back for the last second is counted, but has no time to sign. | `a_far_store_is_counted_however_long_its_losses_last` | [Its entry](79-failing-seeds.md) |
-| 80 | The half hour at 600 questions a minute on 400,000 agents has not been run again, so it is not shown that its spells of `suspect` are gone. | none | [Its entry](80-spells-under-long-load.md) |
-|  | A host that missed a key rotation is unheard for up to about 3 s after the first sweep reaches it, so that question can miss it. If it lost HTTPS too, or was cut off only briefly, or thousands were, that can be 1 s for each 2,000 hosts in the fleet, since it cannot tell how many are returning with it. After an outage of over two keepalives, with or without a rotation, a host with no working neighbour on its LAN first waits up to 12.5 s for its next hello. Answers list it as unheard meanwhile. | `hosts_that_were_cut_off_during_a_rotation_are_heard_within_seconds_of_their_return` | [Its entry](new-a-host-is-slow-to-return-after-a-rotation.md) |
-|  | A small store on a satellite link that has been dark for as long as the leader has led can be left out of the first answer after it comes back. It is listed as unheard, and the interval holds it. One whose receipts are held up for 3 s is counted, but has no time to sign, so the answer can be `suspect`. So it can if any store loses every request for a witness for over 1.1 s, or for about a second if it owes only one. | `a_small_far_store_that_this_querier_has_never_heard_is_counted_as_soon_as_it_is_back`, `a_far_store_that_is_counted_at_the_last_moment_also_signs` | [Its entry](new-ten-thousand-fresh-seeds.md) |
-|  | A store of thousands of hosts on a link of 1 Mbit/s, whose hosts cannot use their LAN, may not be heard in full within one question's time. Nor may one whose own stolen hosts flood its link. The rest are listed as unheard, the interval holds them, and the answer can be `suspect`. | `every_promise_is_kept_when_a_single_sweep_nearly_fills_a_link`, `a_large_store_is_heard_in_full_while_its_own_hosts_flood_its_uplink` | [Its entry](new-the-last-hosts-of-large-and-far-stores.md) |
-|  | If every querier moves at once, the path with no relay does not work for up to 15 minutes. | none | [Its entry](r3-new-moved-querier-is-ignored.md) |
+[docs/known-issues.md](../../docs/known-issues.md) is the one list of open bugs.
