@@ -71,9 +71,18 @@ Each cell is the verified answers of one run of a debug build. A row's runs were
 
 The second tunnel is nearly all of the gain, and doubles the queriers' connections. Linear timeouts gain little, probably since a proxy's own TCP does not have them. Those 4,160 receipts at 20% cannot show that only 1 host in 10,000 is missed.
 
+Three later runs of the whole script, at 20% with the proxy beyond the loss, verified 59 of 60 answers. The other lacked a witness. With each querier killed in turn, two runs verified 15 of 15, and the third only 6.
+That one shared its cores with 200 more agents. Six questions were refused, five of them since a querier had not caught up before the next was killed. Three were `suspect`, probably because hosts had yet to reopen their tunnels to a restarted querier. All hosts were back on UDP within 12 s.
+
 An earlier try waited for a tunnel's receipt and witness until the last moment, in place of 1.4 s more than usual. With one tunnel, that verified 21 of 35 against 20, so it is not shown to help. It stays since nothing else can bring such a host.
 
+## A small team
+
+Three queriers, no relay, and 200 real agents on loopback, each started by `enrol --run`, gave a verified 200 within 38 and 31 s of `init`, in two runs. Of 30 further answers, 30 were that in the second run. The first, on busier cores, had 28, one refusal, and one that lacked a host.
+
 ## At scale
+
+A querier's resident memory grew by 15 KiB for each tunnel, from 600 to 2,400 of them, each of which had brought one datagram. So a tenth of 400,000 hosts would cost each querier about 1.2 GB, and the limit 2 GB, beside the kernel's buffers.
 
 `tallyproof-lab simulate --profile uneven --rate 50`, seed 0, tests the sweep's rules and not TCP: there a tunnel loses and repeats datagrams as UDP does.
 
@@ -87,7 +96,7 @@ The share is of the stores. 400,000 was not run without tunnels, and 20 answers 
 
 ## Not tested
 
-- Queriers' CPU with many tunnels, or a real link's delay together with its loss.
+- More than 2,400 tunnels, queriers' CPU with many, or a real link's delay together with its loss.
 - Hunts, groups, lookups and farewells over tunnels. A question that is in flight while its querier is killed. A copy of a host's memory on tunnels, beyond the querier's word to both.
 - Windows, which was only compiled, and has no linear timeouts. `NO_PROXY` beyond its parsing.
 
@@ -99,6 +108,6 @@ The share is of the stores. 400,000 was not run without tunnels, and 20 answers 
 - Tunnels' datagrams share the 4 MB that may wait from the path with no relay, so a flood of that path costs them too.
 - `proxy` for relays, for first boot and for the Windows installer, and proxies that need TLS or more than a password.
 - A host that reaches some querier by UDP, but not the sweeper, opens no tunnel.
+- A host retries a tunnel at pauses of up to a minute, so a querier that sweeps just after a long stop may lack some.
 - A sweep that is resumed counts the tunnels' receipts that it inherits against the bound, which can only make its answers `suspect`.
-- A small fleet's setup is still `init` and then one command for each querier, and two for each host.
 - An answer does not say that hosts were too old for its question, beyond what it said before.
