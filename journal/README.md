@@ -24,7 +24,7 @@ There have been four designs. The **baseline** (`de8f9df`) had every agent sign.
 **Round 2** (`bcc8b30`, release 0.1.0) had every host return a receipt, in trips of the whole fleet. The present design (`5bb9bfa`, release 0.2.0, and the fixes since) keeps the receipts, counts from them, and gives each store a flow. Since 0.2.1 the *sweeper* asks the fleet, where older entries say *leader*, and no querier is put on *trial*.
 
 Entries marked † describe a design that was replaced, wholly or in part. Where later work showed a claim to be false, a note beside it says **Corrected**.
-[plain-words.md](plain-words.md) maps the older entries' words to today's. *Larkspur* is the lab's fleet of 400,000 hosts.
+Entries name releases by their commits, and [the changelog](../CHANGELOG.md) has their numbers. [plain-words.md](plain-words.md) maps the older entries' words to today's. *Larkspur* is the lab's fleet of 400,000 hosts.
 
 ## Counting, and hiding
 
@@ -59,6 +59,8 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 |---|---|---|
 | [flows](flows.md) | A flow for each store with one primary relay, over three relays at once | On the uneven fleet, 900 of 900 verified against 0 of 60, with a p99 of 3.0 s. The uniform fleet is slower than it was. |
 | [where-the-time-goes](where-the-time-goes.md) | The merged timing core, at 400,000 hosts | A median of 2.5 to 2.8 s, against 2.8 to 3.1. At 600 a minute, 896 of 900 verified against 660. |
+| [the-sweepers-thread](the-sweepers-thread.md) | Fewer lookups and recounts, found by replaying a sweeper's calls | A sweep takes about half as much of that thread. The aim was several times less. |
+| [tunnels](tunnels.md) | WebSockets for hosts with no UDP, all asked as a sweep begins | With eight real hosts, 520 of 520 answers were verified at 20% loss, and 256 of 400 at 30%. |
 | [a-million-hosts](a-million-hosts.md) | A million hosts, on 25 to 41 machines | A quarter of 120 questions a minute were verified. The sweeper's thread is full. |
 | [incident-load](incident-load.md) | Judging every change by an incident's load, at 400,000 hosts | 99.6% of an incident's questions were verified, against 46%. The p99 is 4.1 s, and no target was met in full. |
 | [witnesses-in-turn](witnesses-in-turn.md) | A window on witnesses that follows their rate, over never refusing after a sweep has begun | It was the only one of five designs to pass the tests of both overloaded and stalled fleets. |
@@ -103,6 +105,8 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 
 | Entry | What won | By how much |
 |---|---|---|
+| [what-a-successor-inherits](what-a-successor-inherits.md) | A successor keeps the direct path's replies, and missing hosts' tries | It saves a round trip or two, and up to 1 s in a satellite store. |
+| [confirming-a-change](confirming-a-change.md) | A change is confirmed once a majority has applied it | A resumed querier can no longer have it overwritten. It costs one round trip. |
 | [storage](storage.md) | One `fjall` database for the log and the answers | With 100,000 answers, a save takes 3.1 ms and a refill 28 s. |
 | [recovery](recovery.md) | Asking the others at every start, over trusting the disk | None of 65,928 answers was lost. A weaker rule fails four tests. |
 | [ledger-formats](ledger-formats.md) | One number for the store, the backup and the peers | The data of two earlier releases opens whole, in tests. |
@@ -212,6 +216,7 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 |---|---|---|
 | [newcomer](newcomer.md) | A stranger followed one query, and added a metric | Ten places to get lost, and four rules in the protocol's description that were out of date. |
 | [crates](crates.md) | Each role became a crate, and the agent a program of its own | A host installs 10.0 MB instead of 30.4. Answers are no slower, and a first build is 8% dearer. |
+| [querier-layers](querier-layers.md) | The querier became a crate for each layer | Only the top one depends on the HTTP server, and a relay on no YARA engine. |
 | [libraries](libraries.md) | Each job done by hand was tried against a library | Three were replaced. `roaring` is about 50 times slower for seats, and `procfs` cannot read a process whose name is not UTF-8. |
 | [operator](operator.md) | The operations guide under systemd, and the tests under stress | A restore that left the fleet down, a querier that was ready without a majority, and ten smaller faults. |
 | [guide](guide.md) | A new user went from nothing to a mixed fleet, and from an alert to the file | Eleven things misled or blocked them. |
