@@ -355,15 +355,16 @@ fn a_fleet_that_is_asked_too_much_answers_some_and_refuses_the_rest() {
 /// Each query's witnesses cost more than the receipts, so a sweep's first replies come in good time.
 #[test]
 fn questions_that_an_overloaded_fleet_cannot_finish_are_refused_and_never_suspect() {
-    overload_with_requests_that_cost(250);
+    overload_with_requests_that_cost(250, 13);
 }
 
-/// The first few sweeps leave it over ten seconds behind, before any reply can show that.
+/// On about one seed in four, the first few sweeps leave it over ten seconds behind, before any
+/// reply can show that.
 #[test]
 // Known bug (degraded): journal/bugs/01-collapse.md
 #[should_panic(expected = "too few were answered, or some badly")]
 fn so_are_those_of_a_fleet_that_is_three_times_slower_still() {
-    overload_with_requests_that_cost(700);
+    (13..40).for_each(|seed| overload_with_requests_that_cost(700, seed));
 }
 
 /// The term changes the sweeps' IDs, and so which stores are last in the queue.
@@ -413,8 +414,8 @@ fn on_thirty_lans(hosts: usize, seed: u64, term: Option<u64>) -> World {
     world
 }
 
-fn overload_with_requests_that_cost(micros: u64) {
-    let mut world = on_thirty_lans(1500, 13, None);
+fn overload_with_requests_that_cost(micros: u64, seed: u64) {
+    let mut world = on_thirty_lans(1500, seed, None);
     share_a_processor(&mut world, 1, micros);
     let letters = ask_steadily(&mut world, 300, 60);
     let is_good = !letters.contains('x') && letters[150..].matches('v').count() >= 8;
