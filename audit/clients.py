@@ -15,6 +15,7 @@ import subprocess
 import threading
 import time
 import traceback
+from collections import Counter
 from pathlib import Path
 
 from . import questions
@@ -102,6 +103,7 @@ class Clients:
             threading.Thread(target=self.watch, args=(querier,), daemon=True).start()
         self.spawn(self.watch_for_stalls)
         self.spawn(self.watch_the_cores)
+        self.spawn(self.watch_for_tunnels)
         self.spawn(self.plant_outbreaks, random.Random(f"{fleet.seed} outbreaks"))
         self.spawn(self.enrol_and_revoke, random.Random(f"{fleet.seed} enrolment"))
         self.spawn(self.keep_rewording, random.Random(f"{fleet.seed} changes"))
@@ -482,6 +484,19 @@ class Clients:
             now = read()
             self.record.add("cores", t=last[0], t1=now[0], busy=1 - (now[1] - last[1]) / max(now[2] - last[2], 1))
             last = now
+
+    def watch_for_tunnels(self):
+        """A host whose UDP is cut may open two lasting connections to each querier, on which it is then asked."""
+        network = self.fleet.network
+        while not self.stopping.wait(0.5):
+            if any(cut["udp_only"] for cut in list(network.cuts.values())):
+                began, queriers_of = time.time(), Counter()
+                for querier in self.fleet.usable():
+                    with contextlib.suppress(OSError):  # It has just ended.
+                        callers = Counter(network.callers_of(querier.process.pid))
+                        queriers_of.update(name for name, connections in callers.items() if connections >= 2)
+                if hosts := sorted(name for name, queriers in queriers_of.items() if queriers >= 2):
+                    self.record.add("tunnels", t=began, t1=time.time(), hosts=hosts)
 
     def receive_webhooks(self):
         record, rng = self.record, random.Random(f"{self.fleet.seed} webhook")

@@ -8,8 +8,10 @@ Our clients are on the router, and can always reach every querier that is runnin
 import random
 import socket
 import subprocess
+import sys
 import threading
 import time
+from pathlib import Path
 
 from . import sites
 
@@ -148,6 +150,13 @@ class Network:
                     ]
                     rules.append(f"add rule bridge lan cuts {' '.join(ports)} {drop}")
         shell("nft", "-f", "-", stdin="\n".join(rules) + "\n")
+
+    def callers_of(self, pid):
+        """The host at the other end of each open TCP connection in this process's namespace."""
+        names = {address: name for name, address in list(self.addresses.items()) if name in self.on_lan}
+        rows = [line.split() for line in Path(f"/proc/{pid}/net/tcp").read_text().splitlines()[1:]]
+        peers = (socket.inet_ntoa(int(row[2][:8], 16).to_bytes(4, sys.byteorder)) for row in rows if row[3] == "01")
+        return [names[peer] for peer in peers if peer in names]
 
     def counters(self):
         """How many datagrams were sent and lost, to show that the loss is real."""

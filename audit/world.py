@@ -29,6 +29,7 @@ CLONE_IS_FORGOTTEN_S = 120
 AGENTS_LEARN_RELAYS_S = 60
 EXTRA_PATH_LINGERS_S = 15  # Its end waits up to 10 s for a version of the registry, and a sweep then runs for 5 s.
 SIGNAL_S = 0.05
+TUNNEL_IS_SEEN_S = 2  # A host opens its tunnels within this time of each other.
 
 WRONG_DATES_S = 8  # After a clock is put right: it is read within 2 s, and a question then runs for up to 5 s.
 TROUBLES = "full", "emptied", "replaced"
@@ -467,11 +468,21 @@ class Period:
     def is_behind_firewall(self, host: str) -> bool:
         return any(host in it.cut["senders"] and it.is_sure(self.a, self.b) for it in self.world.firewalls)
 
+    @functools.cached_property
+    def tunnelled(self) -> set[str]:
+        """The hosts that may have been asked over HTTPS."""
+        seen = self.world.events["tunnels"]
+        near = (it for it in seen if it["t"] - TUNNEL_IS_SEEN_S <= self.b and self.a <= it["t1"] + TUNNEL_IS_SEEN_S)
+        return {host for it in near for host in it["hosts"]}
+
     def had_no_direct_path(self, host: str) -> bool:
-        return self.is_behind_firewall(host) or all(
-            querier in self.down or self.is_cut(querier, it)
-            for it in self._with_neighbours(host)
-            for querier in self.world.queriers
+        return self.tunnelled.isdisjoint(self._with_neighbours(host)) and (
+            self.is_behind_firewall(host)
+            or all(
+                querier in self.down or self.is_cut(querier, it)
+                for it in self._with_neighbours(host)
+                for querier in self.world.queriers
+            )
         )
 
     def has_direct_path(self, host: str) -> bool:
@@ -510,8 +521,8 @@ class Period:
         )
 
     def was_hidden(self, host):
-        """It was running, and no path led to it through relays."""
-        return host not in self.possible and self.had_no_relay(host)
+        """It was running, and no path led to it through relays. One that is on a tunnel needs none."""
+        return host not in self.possible and self.had_no_relay(host) and host not in self.tunnelled
 
     def was_silent(self, host):
         """It cannot have been heard."""
