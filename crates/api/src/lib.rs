@@ -34,6 +34,7 @@ pub mod stream;
 pub mod tls;
 pub mod token;
 mod tone;
+pub mod tunnel;
 pub mod why;
 
 /// The header on the reply to a GET that may be out of date, most often because the querier could

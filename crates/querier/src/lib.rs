@@ -19,6 +19,7 @@ mod one_host;
 mod service;
 pub mod setup;
 mod streams;
+mod tunnels;
 
 pub use tallyproof_membership::history::first_snapshot;
 pub use tallyproof_membership::presence::review::write as write_silences;

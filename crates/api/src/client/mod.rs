@@ -6,6 +6,8 @@ mod events;
 mod failover;
 mod look_up;
 mod lookout;
+mod proxy;
+mod tunnel;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -30,6 +32,7 @@ use ureq::typestate::AgentScope;
 
 pub use self::config::ClientConfig;
 pub use self::events::Progress;
+pub use self::tunnel::TunnelSocket;
 use crate::OUT_OF_DATE_HEADER;
 use crate::explain::OUT_OF_DATE;
 use crate::refusal::RefusalCode;
@@ -90,7 +93,7 @@ impl Client {
         }
         let http = https_agent(config.ca_cert.as_deref())?
             .no_delay(true)
-            .proxy(None)
+            .proxy(proxy::choose(config.proxy.as_deref())?)
             .input_buffer_size(32 << 10)
             .output_buffer_size(16 << 10)
             .max_idle_connections(256)

@@ -110,6 +110,8 @@ async fn serve_requests(
     socket.set_nodelay(true)?;
     socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES).ok();
     socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(MAX_STALL)).ok();
+    // A tunnel's few segments would wait twice as long after each loss. See journal/tunnels.md.
+    socket2::SockRef::from(&socket).set_tcp_thin_linear_timeouts(true).ok();
     let (reader, writer) = socket.into_split();
     let requested = Notify::new();
     let mut stopped = pin!(async {
@@ -132,7 +134,7 @@ async fn serve_requests(
     });
     let mut http = http1::Builder::new();
     http.max_buf_size(MAX_HEADER_BYTES).header_read_timeout(None);
-    let mut serving = pin!(http.serve_connection(TokioIo::new(stream), service));
+    let mut serving = pin!(http.serve_connection(TokioIo::new(stream), service).with_upgrades());
     tokio::select! {
         ended = &mut serving => return Ok(ended?),
         () = stopped => serving.as_mut().graceful_shutdown(),

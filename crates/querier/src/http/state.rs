@@ -34,6 +34,7 @@ use tallyproof_serving::metrics::Metrics;
 
 use super::connections::Connections;
 use super::downloads::Downloads;
+use crate::tunnels::Tunnels;
 
 #[derive(Clone, FromRef)]
 pub struct AppState {
@@ -68,5 +69,6 @@ pub struct AppState {
     pub webhooks: Arc<Webhooks>,
     pub connections: Connections,
     pub certificate_expiry: Option<Timestamp>,
+    pub tunnels: Arc<Tunnels>,
     pub downloads: Arc<Downloads>,
 }

@@ -55,7 +55,7 @@ impl OpenSweep {
     pub(super) fn usual_wait(&self) -> UsualWait {
         let (tolerated, median_trip, heard) = (self.tolerated, self.median_trip, self.heard);
         let (lag, is_paged) = (self.lag.of_most(), self.signed.pages_needed() > 1);
-        UsualWait { tolerated, median_trip, lag, heard, is_paged }
+        UsualWait { tolerated, median_trip, lag, heard, is_paged, has_company: self.company > 1 }
     }
 
     /// When a part's missing witnesses are given up. Their hosts have only just been heard, so they are
@@ -74,7 +74,8 @@ impl OpenSweep {
         // A witness may well take as long as its part's receipts have.
         let as_receipts =
             testimony.requested_at + flow.sample.unwrap_or_default() + 2 * TUNING.longest_pause;
-        (testimony.news_at + patience).min(last_moment).max(due_at + patience).max(as_receipts)
+        let until = if flow.has_tunnels { last_moment } else { testimony.news_at + patience };
+        until.min(last_moment).max(due_at + patience).max(as_receipts)
     }
 
     /// What a query waits for in one part, and until when.
