@@ -2027,7 +2027,8 @@ def a_blocked_path_is_reported(a: Audit) -> Trials:
             direct = answer.evidence["coverage"].get("direct_path", {})
             owes_a_word = answer.status == "verified" and hidden_in(answer) & answer.hosts_in("unheard")
             yield unless(
-                not direct.get("heard") and (direct.get("was_down") or not owes_a_word),
+                direct.get("heard", 0) <= len(answer.period.tunnelled & answer.scope & answer.hosts_in(*HEARD))
+                and (direct.get("was_down") or not owes_a_word),
                 answer.t,
                 lambda: f"{answer} says {direct or 'nothing'} of a path that was blocked for every host",
             )

@@ -489,7 +489,7 @@ class Clients:
         """A host whose UDP is cut may open two lasting connections to each querier, on which it is then asked."""
         network = self.fleet.network
         while not self.stopping.wait(0.5):
-            if any(cut["udp_only"] for cut in list(network.cuts.values())):
+            if any(cut["udp_only"] or cut["direct_only"] for cut in list(network.cuts.values())):
                 began, queriers_of = time.time(), Counter()
                 for querier in self.fleet.usable():
                     with contextlib.suppress(OSError):  # It has just ended.
