@@ -60,14 +60,15 @@ def relays_hide_a_quarter_during_lookups(s: Stage) -> None:
 
 def is_lookup(answer: Answer) -> bool:
     """A sweep hears some host outside so small a scope."""
-    return bool(answer.scope) and answer.hosts_in("not_asked") == answer.states.keys() - answer.scope
+    is_narrow = 0 < 2 * len(answer.scope) < len(answer.states)
+    return is_narrow and answer.hosts_in("not_asked") == answer.states.keys() - answer.scope
 
 
 @promise(
     "A46", f"a lookup has a witness from each of its hosts, and none is made {LOOKUPS_STOP_S} s into a hidden fifth"
 )
 def lookups_are_whole(a: Audit) -> Trials:
-    lookups = [it for it in a.proven if is_lookup(it) and len(it.scope) * 2 < len(it.states)]
+    lookups = [it for it in a.proven if is_lookup(it)]
     for answer in lookups:
         signed = {witness["host"] for witness in answer.evidence["witnesses"]}
         is_whole = signed == answer.scope == answer.hosts_in(*HEARD) and len(signed) <= MOST_HOSTS
