@@ -179,7 +179,7 @@ impl OpenSweep {
             }
             fleet.limits.widen();
         }
-        tracing::debug!(sweep = self.signed.sweep.serial.number, queries = self.queries.len(), age = ?(now - self.started_at), is_spoiled, is_excused, lag = ?self.lag.of_replies(self.tolerated), survey = ?self.survey, pace = ?fleet.limits.pace(), "answered");
+        tracing::debug!(sweep = self.signed.sweep.serial.number, queries = self.queries.len(), age = ?(now - self.started_at), is_spoiled, is_excused, matched = query.matched, unsigned = query.unsigned().len(), turn = ?query.turn_at.map(|it| it - self.started_at), awaited = ?self.wait_for_receipts(now, query), is_complete = self.is_complete(now, query), witness_lag = ?self.lag.of_witnesses(), lag = ?self.lag.of_replies(self.tolerated), survey = ?self.survey, pace = ?fleet.limits.pace(), "answered");
         is_spoiled && is_excused && !(query.request.came_alone && self.company == 1)
     }
 
