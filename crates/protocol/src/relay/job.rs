@@ -28,6 +28,9 @@ use crate::{
 pub const OVERHEAD_BYTES: usize = 64;
 const WITNESS_BYTES: usize = 84;
 
+/// How much of a store's budget its collectors may use before that has been earned.
+const COLLECTORS_LEAD: Duration = Duration::from_millis(600);
+
 pub struct Job {
     pub part: PartId,
     /// Whether its sweep may be a recording. It then asks only as repeats do, until a host replies.
@@ -319,6 +322,15 @@ impl Job {
             }
     }
 
+    /// When the budget allows the next request. A collector brings far more hosts for its bytes, so under
+    /// load its first request goes ahead of the single hosts of other parts and earlier sweeps.
+    fn ready_at(&self, collects: bool, cx: &Context<'_>) -> Time {
+        let is_repeat = self.is_repeating();
+        let goes_first = collects && !is_repeat && cx.sweep.sweep.queries() > 1;
+        let lead = if goes_first { COLLECTORS_LEAD } else { Duration::ZERO };
+        (cx.budget.ready_at(is_repeat) - Time::from(lead)).into()
+    }
+
     fn wanted(&self, cx: &Context<'_>) -> Wanted {
         match &self.goods {
             _ if cx.now >= self.expires_at => Wanted::default(),
@@ -342,8 +354,8 @@ impl Job {
         (self.queue, self.awaited) = (self.queue & wanted, wanted.len());
         let is_in_pass = !self.queue.is_empty() || self.passes.tries == 0;
         let due_at = if is_in_pass { cx.now } else { self.next_pass_at(in_turn.len(), cx) };
-        self.ask_at =
-            (!wanted.is_empty()).then_some(due_at.max(cx.budget.ready_at(self.is_repeating())));
+        let next = if self.queue.is_empty() { collectors } else { collectors & self.queue };
+        self.ask_at = (!wanted.is_empty()).then(|| due_at.max(self.ready_at(!next.is_empty(), cx)));
         Wanted { collectors, in_turn }
     }
 
@@ -377,11 +389,11 @@ impl Job {
         }
         let Wanted { collectors, in_turn } = self.wanted(cx);
         for seat in (self.queue & collectors).iter().chain((self.queue & in_turn).iter()) {
-            if cx.budget.ready_at(self.is_repeating()) > cx.now + TUNING.queueing / 10 {
+            let collects = collectors.contains(seat);
+            if self.ready_at(collects, cx) > cx.now + TUNING.queueing / 10 {
                 break;
             }
             self.queue -= Seats::only(seat);
-            let collects = collectors.contains(seat);
             let copies = self.copies(!collects && in_turn.len() <= TUNING.few_hosts, cx);
             self.ask(seat, collects, copies, cx, out);
         }

@@ -47,3 +47,18 @@ fn many_very_slow_hosts_of_one_store_do_not_each_sign_for_every_query_of_a_wide_
     let witnesses = BTreeSet::from_iter(asked.try_iter()).len();
     assert!(witnesses < 100, "{witnesses} witnesses");
 }
+
+#[test]
+fn every_part_of_a_large_store_has_a_collector_asked_before_most_hosts_that_are_on_no_lan() {
+    let mut world = World::with_stores(1024, 1, 3, 3, 1);
+    (0..1024).filter(|n| n % 2 == 0).for_each(|n| world.plug(n, 0));
+    world.wait(3);
+    world.loss = 0.0;
+    let first = world.agent_port(0);
+    let requests = world.tap(move |sent| {
+        Some((matches!(sent.request()?, Request::Collect { .. }), (sent.to() - first) / 256))
+    });
+    ask_together(&mut world, &["n < 1".into(), "n < 2".into()]);
+    let collected = requests.try_iter().take(256).filter(|it| it.0).map(|it| it.1);
+    assert_eq!(BTreeSet::from_iter(collected).len(), 4);
+}

@@ -89,6 +89,8 @@ struct Asked {
     method: Method,
     /// Whether its store has any, and its hosts are enough to be worth the time that they take.
     has_collectors: bool,
+    /// Whether no time is left to ask them one by one if their collectors fail.
+    is_rushed: bool,
     round_trip: Duration,
     /// When its latest hosts were first asked, and when one of many was last heard here.
     asked_at: Time,
@@ -179,6 +181,7 @@ impl Direct {
             witnesses: Chore::default(),
             method: topology.method(part),
             has_collectors: false,
+            is_rushed: false,
             round_trip: round_trip((part, flow), topology, paths),
             asked_at: Time::default(),
             heard_at: Time::default(),
@@ -205,7 +208,9 @@ pub(super) fn link(
 impl Asked {
     /// The hosts may have to do without their collectors, which take as long as the tries to fail.
     fn tried_at(&self) -> Time {
-        self.asked_at + self.round_trip + TRIES * if self.has_collectors { 2 } else { 1 }
+        self.asked_at
+            + self.round_trip
+            + TRIES * if self.has_collectors && !self.is_rushed { 2 } else { 1 }
     }
 
     /// These hosts have replied with a tag that did not open, or that they lack pages. Each lengthens the
@@ -285,7 +290,7 @@ impl OpenSweep {
             let expected = asked.receipts.seats - receipts.seats(part, Presence::Heard);
             asked.has_collectors &= expected.len() > TUNING.few_hosts;
             let (tried_at, until) = (asked.tried_at(), asked.waits_until());
-            asked.has_had_its_tries = tried_at <= now;
+            asked.has_had_its_tries = tried_at <= now && !(asked.has_collectors && asked.is_rushed);
             waits.extend((!expected.is_empty()).then_some(Wait { part, tried_at, until }));
             let testimony = &self.flows[part].testimony;
             let owing = testimony.seats() & asked.witnesses.seats;
@@ -336,7 +341,7 @@ impl OpenSweep {
     /// are asked when the relays are given up, at the latest time unless many are still coming, or when
     /// their tries only just fit before a query's deadline.
     fn choose_hosts(&mut self, now: Time, paths: &Paths, rng: &mut impl Rng, out: &mut Outbox) {
-        let is_lagging = self.is_lagging();
+        let (is_lagging, is_loaded) = (self.is_lagging(), self.queries.len() > 1);
         let (direct, receipts) = (&mut self.direct, &*self.receipts);
         let topology = &*receipts.topology;
         let is_final = direct.latest_at <= now
@@ -372,14 +377,19 @@ impl OpenSweep {
                     && only_just_fits(round_trip((part, flow), topology, paths))
             };
             // While its relays are still bringing many, asking for those again would only fill a narrow link.
+            // Under load the store's other parts may be ahead of it in one queue.
+            let alike = || if is_loaded { topology.parts_beside(part) } else { part..part + 1 };
             let is_streaming = (unheard & flow.expected).len() > TUNING.few_hosts
-                && now < flow.news_at + flow.outlook.trip;
+                && alike().any(|it| now < self.flows[it].news_at + self.flows[it].outlook.trip);
             let is_needed = is_final && !is_streaming || is_given_up || is_pressed();
             // Many hosts cost more to ask for again, so they wait for the other relays.
             let is_quiet = match flow.expected.len() > MANY {
                 _ if flow.expected.is_empty() => flow.is_overdue(now),
                 true => {
-                    has_room && flow.is_contested(now) && flow.news_at + flow.outlook.trip <= now
+                    has_room
+                        && flow.is_contested(now)
+                        && flow.news_at + flow.outlook.trip <= now
+                        && !is_streaming
                 }
                 // Most of the last few come by themselves, if they have the time.
                 false => {
@@ -446,9 +456,13 @@ impl OpenSweep {
                 // A job makes its plan once.
                 asked.receipts = Chore { seats: asked.receipts.seats | taken, ..Chore::default() };
                 asked.asked_at = now;
+                asked.is_rushed = only_just_fits(asked.round_trip + TRIES);
+                // On a full link so many would not get their tries one by one either.
+                let budget = paths.budgets.get(&self.flows[part].outlook.store);
+                let is_full = is_loaded && budget.is_some_and(|it| it.has_queued(now));
+                let hosts = asked.receipts.seats.len();
                 asked.has_collectors = asked.method == Method::OverLan
-                    && asked.receipts.seats.len() > MANY
-                    && !only_just_fits(asked.round_trip + TRIES);
+                    && if asked.is_rushed { is_full && hosts > 4 * MANY } else { hosts > MANY };
                 let guesses = topology
                     .agents(part, taken)
                     .filter_map(|it| Some((it, paths.second_guess(it)?)));
