@@ -37,7 +37,8 @@ pub struct NewHunt {
     /// at once, and is checked again for ten minutes if the hunt stays open.
     #[schema(minimum = 1, maximum = 2592000)]
     pub settle_s: Option<u32>,
-    /// Ask each match again until it says no, so that `matched` is the work that is left.
+    /// Ask each host that matches or fails again until it says no, so that `matched` is the work that is
+    /// left. `settle_s` is then 600, unless it is given.
     #[serde(default)]
     pub until_no: bool,
     /// The URL to POST `hunt.matched` to. Only an admin may set it.

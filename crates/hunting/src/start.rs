@@ -207,6 +207,8 @@ fn patience(&NewHunt { wait_for, settle_s, until_no, .. }: &NewHunt) -> Result<P
         (WaitFor::RunningHosts, _) => {
             return Err(Refusal::bad_request("a stack takes neither `settle_s` nor `until_no`"));
         }
+        // Staff restart a sick host, and that alone must not take it off the list.
+        (WaitFor::AllHosts, None) if until_no => Settle::USUAL,
         (WaitFor::AllHosts, None) => Settle::WhileOpen,
         (WaitFor::AllHosts, Some(seconds)) if (1..=LONGEST_S).contains(&seconds) => {
             Settle::After(seconds)

@@ -13,7 +13,7 @@ const ASKED_AGAIN_PER_S: u64 = 500;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Patience {
     pub settle: Settle,
-    /// Each match is asked until it says no.
+    /// Each host that matches or fails is asked until it says no.
     pub until_no: bool,
 }
 
@@ -41,6 +41,8 @@ pub struct Standing {
 }
 
 impl Settle {
+    pub const USUAL: Self = Self::After(USUAL_SETTLE_S);
+
     /// `None` once it has.
     pub(crate) fn settles_at_s(self, host: Standing) -> Option<i64> {
         let settle_s = match self {

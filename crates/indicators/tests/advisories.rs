@@ -115,3 +115,28 @@ fn a_cell_of_versions_is_read_as_its_ranges_or_refused_with_its_line() {
         assert!(cell(text).starts_with("refused: line 2"), "{text}: {}", cell(text));
     }
 }
+
+#[test]
+fn versions_that_may_not_be_the_affected_ones_are_refused_and_not_taken_as_exact() {
+    for (table, expected) in [
+        ("Malicious package versions\na,2.0", "* a =2.0"),
+        ("Patched versions\na,>= 2.15", "* a <2.15"),
+        ("Introduced version,Fixed version\na,2.0,2.15", "* a <2.15"),
+    ] {
+        assert_eq!(read(&format!("Package,{table}")), expected);
+    }
+    for (table, cause) in [
+        ("Fixed versions\na,\"2.3.1, 2.15.0\"", "not one fixed version"),
+        ("Last affected version\na,2.14.1", "heading does not say"),
+        ("Last unpatched version\na,2.14.1", "heading does not say"),
+        ("Minimum required version\na,2.15.0", "heading does not say"),
+        ("Version,Max version\na,2.0,2.14.1", "several columns"),
+        ("Version,Status\na,2.15.0,Fixed", "it says \"Fixed\""),
+        ("Version\na,2.14+", "neither versions nor a range"),
+        ("Version\na,2.0-2.14.1", "one version or a range"),
+        ("Version\na,2.0-beta9-2.14.1", "one version or a range"),
+    ] {
+        let said = read(&format!("Package,{table}"));
+        assert!(said.starts_with("refused: line 2") && said.contains(cause), "{said}");
+    }
+}

@@ -272,13 +272,21 @@ pub fn to_json(value: Value<'_>) -> Json {
         Value::Int(int) => int.into(),
         Value::Uint(uint) => uint.into(),
         Value::Double(double) => double.into(),
-        Value::Text(text) => String::from_utf8_lossy(text).into(),
+        Value::Text(text) | Value::Marked(text, _) => String::from_utf8_lossy(text).into(),
         Value::List(list) => list.items().map(to_json).collect(),
         Value::Map(Map::Packed(map)) => {
             let entries = (0..map.len()).map(|index| map.entry(index));
             entries.map(|(key, value)| (String::from_utf8_lossy(key), to_json(value))).collect()
         }
-        _ => Json::Null,
+        Value::Null => Json::Null,
+        // Only a question makes these, so no packed fact has one.
+        Value::Map(Map::Built(_))
+        | Value::Spelled(_)
+        | Value::Bytes(_)
+        | Value::Version(..)
+        | Value::Timestamp(_)
+        | Value::Duration(_)
+        | Value::Type(_) => Json::Null,
     }
 }
 

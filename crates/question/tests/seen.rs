@@ -124,3 +124,19 @@ fn a_comparison_that_no_entry_could_satisfy_is_refused() {
         assert!(refusal.message.contains(words), "{expression}");
     }
 }
+
+#[test]
+fn reading_deleted_libraries_keeps_long_names_cut_names_and_those_on_windows() {
+    let question = "processes.exists(p, p.name == 'systemd-journald' && !has(p.deleted_libraries))";
+    let question = Question::compile(question).unwrap();
+    for (system, process) in [
+        ("debian", json!({"name": "systemd-journald"})),
+        ("debian", json!({"name": "systemd-journal", "name_is_cut": true})),
+        ("windows", json!({"name": "Systemd-Journald.exe"})),
+    ] {
+        let facts = json!({"os": {"id": system}, "processes": [process]});
+        let plain = Host::new("h", "s", "r", facts.as_object().unwrap().clone());
+        let host = plain.with_record(Arc::new(Kept(json!({}), Covered::Nothing)));
+        assert_eq!(question.evaluate(&question.during(&host, None)).ok(), Some(true), "{facts}");
+    }
+}

@@ -250,7 +250,9 @@ impl Results {
         let pending = RoaringBitmap::from_iter(waiting.iter().map(|it| it.0.0));
         let moved = &answered | &pending;
         let has_changed_a_match = !moved.is_disjoint(&self.ever_matched);
-        for state in [&mut self.matched, &mut self.not_matched, &mut self.unsettled] {
+        let states =
+            [&mut self.matched, &mut self.not_matched, &mut self.unsettled, &mut self.failed];
+        for state in states.into_iter().chain(self.failures.values_mut()) {
             *state -= &moved;
         }
         self.pending -= &answered;

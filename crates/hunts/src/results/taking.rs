@@ -16,9 +16,13 @@ const MAX_REASONS: u8 = 8;
 impl Results {
     /// Whether the host has yet to give its last word.
     pub fn follows(&self, AgentId(host): AgentId) -> bool {
-        self.pending.contains(host)
-            || self.unsettled.contains(host)
-            || self.patience.until_no && self.matched.contains(host)
+        self.pending.contains(host) || self.not_final().any(|it| it.contains(host))
+    }
+
+    /// The hosts that have answered, and are asked again.
+    fn not_final(&self) -> impl Iterator<Item = &RoaringBitmap> {
+        let without_a_no = self.patience.until_no.then_some([&self.matched, &self.failed]);
+        without_a_no.into_iter().flatten().chain([&self.unsettled])
     }
 
     fn may_answer(&self, agent: AgentId) -> bool {
@@ -33,17 +37,13 @@ impl Results {
     /// Ends the rests that are over, and returns the hosts to ask.
     pub fn wake(&mut self, now_s: i64) -> RoaringBitmap {
         self.rests.retain(|_, until_s| now_s < *until_s);
-        let mut owing = &self.pending | &self.unsettled;
-        if self.patience.until_no {
-            owing |= &self.matched;
-        }
+        let owing = self.not_final().fold(self.pending.clone(), |all, it| all | it);
         owing - RoaringBitmap::from_iter(self.rests.keys().map(|it| it.0))
     }
 
     /// How many hosts have answered, and have yet to give their last word.
     pub fn asked_again(&self) -> u64 {
-        let matches = if self.patience.until_no { self.matched.len() } else { 0 };
-        self.waiting.len() as u64 + self.unsettled.len() + matches
+        self.waiting.len() as u64 + self.not_final().map(RoaringBitmap::len).sum::<u64>()
     }
 
     /// For a host that calls by itself.
@@ -71,6 +71,7 @@ impl Results {
             Outcome::NoMatch => self.take_no(agent, host),
             // Only a no ends a match.
             _ if is_matched => {}
+            Outcome::Failed(_) if self.failed.contains(agent.0) => {}
             _ if self.ever_matched.contains(agent.0) => {
                 self.save_later(agent, Outcome::Match(Kept::Nothing, None));
             }
@@ -126,7 +127,7 @@ impl Results {
 
     /// Gives up on a host that has left the fleet.
     pub fn give_up_on(&mut self, agent: AgentId, cause: &str) {
-        if self.may_answer(agent) {
+        if self.may_answer(agent) && !self.failed.contains(agent.0) {
             self.save_later(agent, Outcome::Failed(cause.into()));
         }
     }

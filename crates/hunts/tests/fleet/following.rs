@@ -103,3 +103,21 @@ fn only_a_no_that_is_believed_ends_a_match_and_its_values() {
     assert_eq!(Vec::from_iter(hunt.texts.counts()), [(1, r#""a""#)]);
     assert_eq!((hunt.batch_with_match(0), hunt.batch_with_match(1)), (Some((0, 0)), None));
 }
+
+#[test]
+fn a_hunt_until_no_asks_a_host_that_failed_again_and_another_hunt_does_not() {
+    let failure = || Outcome::Failed("an archive is damaged".into());
+    for (later, counts) in [(yes(), [1, 0, 0, 0]), (Outcome::NoMatch, [0, 1, 0, 0])] {
+        let mut hunt = hunt(Settle::USUAL, true);
+        for now_s in [1, 1000] {
+            assert_eq!(answer(&mut hunt, failure(), at(now_s, -9000)), [0, 0, 1, 0]);
+        }
+        hunt.give_up_on(TILL, "it has left");
+        assert!(!hunt.has_unsaved() && hunt.next_batch() == 1);
+        assert_eq!(answer(&mut hunt, later, at(2000, -9000)), counts);
+        assert!(hunt.failures.values().all(Hosts::is_empty));
+    }
+    let mut once = hunt(Settle::WhileOpen, false);
+    assert_eq!(answer(&mut once, failure(), at(1, -9000)), [0, 0, 1, 0]);
+    assert!(once.wake(i64::MAX).is_empty());
+}

@@ -242,7 +242,7 @@ fn a_hunt_until_no_lists_the_hosts_that_are_left_to_fix_whichever_querier_leads(
     let mut rig = Rig::start(5, 1, 3);
     ["h0", "h1", "h2"].iter().for_each(|it| rig.set_facts(it, json!({"old": true, "jar": it})));
     eventually("the agents have read that", || rig.ask("old").1["count"] == 3);
-    rig.run(&["hunt", "start", "patch", "old", "--select", "jar", "--until-no"]);
+    rig.run(&["hunt", "start", "patch", "old", "--select", "jar", "--until-no", "--settle", "1s"]);
     assert_eq!(await_field(&rig, "patch", "matched", 3)["state"], "open");
     rig.set_facts("h0", json!({"old": false}));
     let hunt = await_field(&rig, "patch", "cleared", 1);
@@ -262,6 +262,24 @@ fn a_hunt_until_no_lists_the_hosts_that_are_left_to_fix_whichever_querier_leads(
     let hunt = await_field(&rig, "patch", "state", "closed");
     assert_eq!(json!([hunt["matched"], hunt["not_matched"], hunt["failed"]]), json!([0, 2, 1]));
     assert_eq!(json!([hunt["cleared"], hunt["ever_matched"]]), json!([2, 3]));
+}
+
+#[test]
+fn a_restart_does_not_clear_a_host_whose_skimmer_has_yet_to_start_again() {
+    let mut rig = Rig::start(3, 1, 1);
+    rig.set_facts("h0", json!({"skimmer": true}));
+    eventually("the agent has read that", || rig.ask("skimmer").1["count"] == 1);
+    rig.run(&["hunt", "start", "usual", "skimmer", "--until-no"]);
+    rig.run(&["hunt", "start", "hasty", "skimmer", "--until-no", "--settle", "5s"]);
+    ["usual", "hasty"].iter().for_each(|it| drop(await_field(&rig, it, "matched", 1)));
+    assert!(rig.stop("h0", Signal::TERM));
+    rig.set_facts("h0", json!({"skimmer": false}));
+    // Hosts' returns are dated to the second.
+    std::thread::sleep(std::time::Duration::from_millis(1100));
+    rig.launch("h0");
+    assert_eq!(await_field(&rig, "hasty", "state", "closed")["cleared"], 1);
+    let usual = rig.get("/v1/hunts/usual");
+    assert_eq!(json!([usual["state"], usual["matched"], usual["cleared"]]), json!(["open", 1, 0]));
 }
 
 #[test]

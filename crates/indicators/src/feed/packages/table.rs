@@ -21,6 +21,17 @@ const MAX_LINES_ABOVE: usize = 30;
 static LINE: LazyLock<Regex> = LazyLock::new(|| {
     regex(r"^(@?[^\s@=<>,;|()]+?)(?:(?:[@:,;|]|\s)\s*([vV]?[0-9].*|\*)|[@:,;|]?\s*([=<>(].*))?$")
 });
+/// A heading of just these words is over the versions that are affected. Any other word, such as
+/// `last` or `required`, may change what its cells mean.
+static PLAIN_WORDS: LazyLock<Regex> = LazyLock::new(|| {
+    regex(
+        "^(?:version|range|number|list|of|s|affected|impacted|vulnerable|malicious|compromised|\
+         infected|backdoored|trojanized|bad|known|confirmed|reported|installed|package|library|\
+         module|artifact|component|dependency|npm|pypi|[^a-z])*$",
+    )
+});
+/// A cell with which a row says that its version is not the one to look for.
+const NOT_AFFECTED: [&str; 4] = ["fixed", "patched", "not affected", "unaffected"];
 
 #[derive(Clone, Copy, PartialEq)]
 enum Column {
@@ -30,6 +41,8 @@ enum Column {
     Versions,
     /// It counts only where no column gives the versions that are affected.
     Fixed,
+    /// Versions of some other kind, such as the first or the last that is affected.
+    Unclear,
     Ecosystem,
     Release,
     Other,
@@ -52,12 +65,12 @@ impl Column {
             || has(&["unaffected", "not ", "date", "time", "count"])
         {
             Self::Other
-        } else if has(&["fixed", "patched", "fix "]) {
+        } else if has(&["fixed", "patched", "fix "]) && !has(&["unfixed", "unpatched"]) {
             Self::Fixed
         } else if has(&["safe", "latest", "clean", "good"]) {
             Self::Other
         } else if has(&["version", "range"]) || ["affected", "vulnerable"].contains(&word) {
-            Self::Versions
+            if PLAIN_WORDS.is_match(&heading) { Self::Versions } else { Self::Unclear }
         } else if has(&["ecosystem", "registry", "manager", "type", "distro", "distribution"]) {
             Self::Ecosystem
         } else if word == "release" {
@@ -78,7 +91,8 @@ impl Column {
     /// `None` unless these are the headings of a table of packages.
     fn all_under(headings: &[impl AsRef<str>]) -> Option<Vec<Self>> {
         let all = Vec::from_iter(headings.iter().map(|it| Self::under(it.as_ref())));
-        let has_versions = all.contains(&Self::Versions) || all.contains(&Self::Fixed);
+        let has_versions =
+            all.iter().any(|it| matches!(it, Self::Versions | Self::Fixed | Self::Unclear));
         let has_digits = headings
             .iter()
             .any(|it| it.as_ref().trim().starts_with(|it: char| it.is_ascii_digit()));
@@ -229,14 +243,23 @@ impl Line {
         if let Some(namespace) = namespace.first().filter(|it| !line.name.contains(**it)) {
             line.name = joined(&line.ecosystem, namespace, &line.name);
         }
-        let versions = match columns.iter().filter(|it| **it == Column::Versions).count() {
-            0 => Vec::from_iter(
-                all(Column::Fixed)
-                    .iter()
-                    .map(|it| format!("<{}", it.trim_start_matches(['>', '=']))),
-            )
-            .join(" || "),
-            1 => all(Column::Versions).join(", "),
+        let count = |wanted| columns.iter().filter(|it| **it == wanted).count();
+        let versions = match (count(Column::Versions), count(Column::Unclear)) {
+            (0, _) if count(Column::Fixed) > 0 => {
+                let each = all(Column::Fixed).into_iter().map(versions::before_fix);
+                each.collect::<Result<Vec<_>>>()?.join(" || ")
+            }
+            (0, _) => bail!(
+                "the heading does not say that these are the affected versions: \
+                 call it `Affected versions`, over cells such as `<=2.14.1`, or `Fixed version`"
+            ),
+            (1, 0) => {
+                let is_clean = |it: &&str| NOT_AFFECTED.contains(&&*it.to_lowercase());
+                if let Some(status) = all(Column::Other).into_iter().find(is_clean) {
+                    bail!("it says {status:?}, so its version may not be one that is affected");
+                }
+                all(Column::Versions).join(", ")
+            }
             _ => bail!("several columns give versions: keep the one with those that are affected"),
         };
         Ok(if versions.is_empty() { line } else { Self { versions, ..line } })

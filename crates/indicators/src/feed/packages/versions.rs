@@ -48,7 +48,7 @@ pub fn spans(cell: &str) -> Result<Vec<Span>> {
         {
             let (bound, version) = Bound::starting(word).unwrap_or((Bound::Exactly, word));
             let version = version.trim().trim_end_matches('.');
-            ensure!(ONE.is_match(version), unclear());
+            ensure!(ONE.is_match(version) && !version.ends_with(['+', '-']), unclear());
             let version = version.trim_start_matches(['v', 'V']);
             match (bound, spans.last_mut().filter(|_| is_open)) {
                 (Bound::Before | Bound::UpTo, Some(span)) => span.push((bound, version.into())),
@@ -64,6 +64,17 @@ pub fn spans(cell: &str) -> Result<Vec<Span>> {
     }
     ensure!(!spans.is_empty(), unclear());
     Ok(spans)
+}
+
+/// The cell of the versions that one fix mends. Several fixes do not say where each one's branch begins.
+pub fn before_fix(cell: &str) -> Result<String> {
+    let fix = cell.trim_start_matches(['>', '=', '≥', ' ']).trim_end_matches('+');
+    ensure!(
+        ONE.is_match(fix),
+        "{:?} is not one fixed version: give the affected ones, such as `<1.2 || >=2.0 <2.3`",
+        start_of(cell)
+    );
+    Ok(format!("<{fix}"))
 }
 
 fn as_signs(found: &Captures) -> String {
@@ -84,9 +95,9 @@ fn one(version: &str, is_alone: bool) -> Result<Span> {
         return Ok(vec![(Bound::From, series.into()), (Bound::Before, next)]);
     }
     let numbers = |it: &str| it.split('.').map(str::parse).collect::<Result<Vec<u64>, _>>().ok();
-    if let Some((Some(first), Some(last))) =
-        version.split_once('-').map(|it| (numbers(it.0), numbers(it.1)))
-        && first.len() == last.len()
+    if let Some(((first, _), (_, last))) = version.split_once('-').zip(version.rsplit_once('-'))
+        && let Some((first, last)) = numbers(first).zip(numbers(last))
+        && (first.len() == last.len() || first[0] == last[0])
         && first < last
     {
         bail!("it may be one version or a range");

@@ -84,7 +84,8 @@ struct Start {
     /// Take a returning host's no only once it has run for this long, such as 10m
     #[arg(long, value_name = "TIME", value_parser = seconds)]
     settle: Option<u32>,
-    /// Ask each match again until it says no, so that the hunt lists the work that is left
+    /// Ask each host that matches or fails again until it says no, so that the hunt lists the work
+    /// that is left. --settle is then 10m, unless it is given
     #[arg(long)]
     until_no: bool,
     /// The URL to POST each new match to. Needs the admin role
