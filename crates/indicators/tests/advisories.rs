@@ -133,8 +133,8 @@ fn versions_that_may_not_be_the_affected_ones_are_refused_and_not_taken_as_exact
         ("Version,Max version\na,2.0,2.14.1", "several columns"),
         ("Version,Status\na,2.15.0,Fixed", "it says \"Fixed\""),
         ("Version\na,2.14+", "neither versions nor a range"),
-        ("Version\na,2.0-2.14.1", "one version or a range"),
-        ("Version\na,2.0-beta9-2.14.1", "one version or a range"),
+        ("Version\na,2.0-2.14.1", "neither versions nor a range"),
+        ("Version\na,2.0-beta9-2.14.1", "neither versions nor a range"),
     ] {
         let said = read(&format!("Package,{table}"));
         assert!(said.starts_with("refused: line 2") && said.contains(cause), "{said}");
