@@ -38,3 +38,24 @@ A relay was gone round only after 3.5 s of silence, in case it was restarting. W
 
 ## Figures
 
+With 400,000 uneven agents, three sites 30 ms apart and 300 questions a minute, on 32 cores. Each cell is **one fault,** and gives the questions that missed of those that were open then or came in the next 10 s. Other changes to the sweep were made between the columns, so they do not show what each of these gains. No answer was wrong.
+
+| Fault | `0584128a` | Just before these changes | `39413df8`, with them |
+|---|--:|--:|--:|
+| The sweeper frozen | 10 of 60 | 0 of 65 | 0 of 59 |
+| A site killed | 6 of 66 | | 1 of 67 |
+| A lossy site | 6 of 64 | | 1 of 63 |
+| Every top relay dead: the last `suspect` answer was asked after | | 8.0 s | 5.2 s |
+| A tenth of the relays killed, of 100 questions | | 1 | |
+| A tenth of them hostile, of 100 | | 0 | |
+| 30% of the hosts switching off, of 100 | | 11 | |
+
+**Two of 189 is 1.1%, so the target is still missed,** and so few faults could not show 0.5%. The frozen sweeper had already stopped missing before these changes. Ten of the eleven misses while hosts switched off were refusals for overload, on a seed that has a large store on a thin link. Switching them on again did not end within the run.
+
+With 30,000 agents on four busy cores, and only the copies of replies and tries, two faults of each kind missed 0 of 135, 0 of 132 and 1 of 121. For that one, the successor could not sync with the ledger in time, during an election.
+
+### Overtime
+
+Both misses at full size were 2.3 to 2.5 s old at the fault, and were refused after 4.4 and 4.6 s. They were not traced. But a successor requests a missing witness anew, and could wait for it through all [its overtime](leaving-a-lossy-site.md#a-sweeper-that-is-killed-or-frozen), which comes out of the time for saving. A resumed question now gets overtime only while it could not yet be verified. In a test that takes 0.25 s off such an answer.
+
+Asking a successor during that overtime was tried too, and dropped. It broke the rule that no attempt begins after the fleet's time, and could help only questions that are over 3.6 s old at the fault.

@@ -447,6 +447,7 @@ impl Querier {
             self.fleet.account(now, sweep.account(&self.fleet));
         }
         self.vouch(now, sweep);
+        sweep.end_overtime(now);
         let mut given = 0;
         for index in 0..sweep.queries.len() {
             if !sweep.queries[index].is_answered

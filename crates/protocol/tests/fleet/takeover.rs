@@ -468,3 +468,20 @@ fn a_successor_keeps_what_the_path_with_no_relay_had_brought_and_the_tries_that_
     assert_eq!((answer.status, answer.count), (Status::Verified, Some(4)));
     assert_eq!((answer.direct_path.heard, answer.unheard_count), (1, 1));
 }
+
+#[test]
+fn a_resumed_question_that_is_verified_without_overtime_leaves_that_time_for_saving() {
+    let mut pair = Pair::new(240, 1);
+    pair.world.loss = 0.0;
+    let mute = pair.world.agent_port(3);
+    pair.world
+        .drop_if(move |it| it.to() == mute && matches!(it.request(), Some(Request::Witness(_))));
+    let (asked_at, ticket) = (pair.world.now, pair.submit("n < 30"));
+    pair.pass(800);
+    pair.world.pass(BUDGET - ms(800 + GAP_MS + 600));
+    pair.world.replies.remove(&ticket);
+    pair.lose_the_sweeper();
+    assert_eq!(pair.claimed_answer().status, Status::Verified);
+    let took = pair.world.now - asked_at;
+    assert!(took < BUDGET + OVERTIME / 2, "{took:?}");
+}

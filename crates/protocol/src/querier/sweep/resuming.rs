@@ -24,6 +24,9 @@ use crate::{
 /// this querier has taken over.
 const LONGEST_HOLD: Duration = TAKEN_OVER_AFTER.saturating_add(Duration::from_millis(100));
 
+/// A caller in a hurry has kept less time for saving, and so gets less overtime.
+const TIME_PER_OVERTIME: u32 = 15;
+
 /// Time for two orders to bring what the relays have gathered while nobody was listening.
 const FETCH: Duration = TUNING.longest_pause.saturating_mul(2);
 
@@ -91,9 +94,9 @@ impl OpenSweep {
             (query.sketch.key, query.complement.key) = (key, key);
             query.takeovers = self.orders.takeovers;
             if takeovers == 0 {
-                // A caller in a hurry has kept less.
                 let (asked_at, deadline) = (query.request.asked_at, query.request.deadline);
-                query.request.deadline = deadline + OVERTIME.min((deadline - asked_at) / 15);
+                query.request.deadline =
+                    deadline + OVERTIME.min((deadline - asked_at) / TIME_PER_OVERTIME);
             }
             query.last_moment = query.last_moment.max(query.request.deadline.min(now + FETCH));
             self.terms.last_moment = self.terms.last_moment.max(query.last_moment);
@@ -104,6 +107,26 @@ impl OpenSweep {
             if asked_at <= now {
                 flow.phase = Phase::Primary;
                 flow.orders.begin(asked_at);
+            }
+        }
+    }
+
+    /// Overtime comes out of the time for saving, so a query has only as much as it needs to be verified.
+    pub fn end_overtime(&mut self, now: Time) {
+        for index in 0..self.queries.len() {
+            let query = &self.queries[index];
+            let (asked_at, deadline) = (query.request.asked_at, query.request.deadline);
+            let overtime = OVERTIME.min((deadline - asked_at) / (TIME_PER_OVERTIME + 1));
+            if query.takeovers > 0
+                && !query.is_answered
+                && deadline <= now + overtime
+                && !query.lacks_many_witnesses()
+                && query.has_a_witness()
+                && !query.groups.as_ref().is_some_and(|it| it.holds_up(now))
+                && !self.lacks_many()
+                && self.is_complete(now, query)
+            {
+                self.queries[index].request.deadline = deadline.min(now);
             }
         }
     }
