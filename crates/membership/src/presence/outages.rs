@@ -12,7 +12,7 @@ use tallyproof_sketch::HostCounts;
 use super::Presence;
 
 const RELAYS_DOWN: &str = "All its relays are down. Start them, or move the store to other relays.";
-const NO_RELAY: &str = "It has no relay. Enrol one and start it.";
+const NO_RELAY: &str = "It has no relay, and its hosts do not answer the queriers. See that they run and can reach them, or enrol a relay.";
 
 impl Presence {
     /// Takes the unheard stores and hosts from the saved states, unless `health` is current.

@@ -45,8 +45,8 @@ impl Obstacle {
                  ask fewer questions at a time, and see `tallyproof store list --slow`"
             }
             Self::NoRelay => {
-                "their stores have no relay: enrol one with `tallyproof enrol relay` and start it, \
-                 or see in `tallyproof relay list` whether one is waiting"
+                "they do not answer the queriers, and their stores have no relay: see that their agents \
+                 run and can reach the queriers, or add a way round with `tallyproof enrol relay`"
             }
         }
     }

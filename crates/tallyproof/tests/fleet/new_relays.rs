@@ -15,10 +15,11 @@ fn await_newest_registry(rig: &Rig) {
 }
 
 #[test]
-fn a_fleet_with_no_relay_is_told_so_and_no_store_is_blamed() {
-    let mut rig = Rig::start(3, 0, 0);
-    rig.add(&["h0".into()]);
-    eventually("an answer and the outages both ask for a relay", || {
+fn a_fleet_with_no_relay_is_told_so_when_a_host_does_not_answer_the_queriers() {
+    let mut rig = Rig::start(3, 0, 1);
+    rig.await_hosts(0, 1);
+    rig.stop("h0", Signal::KILL);
+    eventually("an answer and the outages both suggest a relay", || {
         rig.ask("true").1["reason"].as_str().is_some_and(|it| it.contains("enrol relay"))
             && rig.run(&["store", "outages"]).contains("It has no relay")
     });
