@@ -6,6 +6,7 @@ use tallyproof_protocol::wire::Request;
 
 use crate::{
     batching::ask_together,
+    direct,
     world::{World, assert_exactly},
 };
 
@@ -40,4 +41,13 @@ fn witnesses_that_a_primary_withholds_from_a_shared_sweep_come_through_the_other
     world.withhold(&[primary]);
     world.unplug(|n| n == 1199);
     ask_six(&mut world);
+}
+
+#[test]
+fn the_overdue_witnesses_of_eight_queries_all_fit_on_the_path_with_no_relay() {
+    let mut world = direct::fleet(5);
+    let relays = BTreeSet::from_iter((0..60).flat_map(|store| world.store_relays(store)));
+    world.withhold(&Vec::from_iter(relays));
+    let questions = Vec::from_iter((0..8).map(|it| format!("n / 100 == {it}")));
+    ask_together(&mut world, &questions).iter().for_each(|answer| assert_exactly(answer, 100));
 }

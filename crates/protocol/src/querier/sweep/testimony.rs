@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tallyproof_sketch::QueryMask;
 
-use crate::{Time, querier::blame::CHECKED_HOSTS, timing::Retry, wire::Seats};
+use crate::{Time, querier::blame::CHECKED_HOSTS, timing::Retry, tuning::TUNING, wire::Seats};
 
 #[derive(Default)]
 pub struct Testimony {
@@ -63,6 +63,12 @@ impl Testimony {
             self.owed.remove(&seat);
             self.seats -= Seats::only(seat);
         }
+    }
+
+    /// The time from which its witnesses are late. Each query's turn brings further requests, which must
+    /// not keep the earlier ones from ever being overdue.
+    pub fn waits_since(&self) -> Time {
+        self.requested_at.min(self.owing_since + TUNING.wary_patience)
     }
 
     pub fn owes_any(&self, queries: QueryMask) -> bool {
