@@ -41,8 +41,9 @@ const MANY: usize = 2 * TUNING.few_hosts;
 /// the most because they are far away.
 const MAX_OVERDUE: usize = Sketch::MATCHES + Sketch::NON_MATCHES;
 
-/// A sweep may ask as many again for every so many queries.
-const QUERIES_PER_SAMPLE: usize = 32;
+/// A sweep may ask as many again for every so many queries, up to so many samples in all.
+const QUERIES_PER_SAMPLE: usize = 4;
+const MOST_SAMPLES: usize = 8;
 
 pub struct Direct {
     /// The most hosts to have asked for that no relay has brought. A collector may bring more.
@@ -462,14 +463,15 @@ impl OpenSweep {
     /// A host that only this path has brought testifies over it too. So does one whose witness is long
     /// overdue, and one so far away that it has no time for a second trip.
     fn choose_witnesses(&mut self, now: Time, paths: &Paths) {
-        let (is_lagging, needy) = (self.is_lagging(), self.needy_queries());
-        let most = MAX_OVERDUE * (1 + self.queries.len() / QUERIES_PER_SAMPLE);
+        // Only a queue delays the typical receipt. Losses make the last witnesses as late, and asking mends that.
+        let (is_queued, needy) = (self.lag.of_most() >= TUNING.lag, self.needy_queries());
+        let most = MAX_OVERDUE * (1 + self.queries.len() / QUERIES_PER_SAMPLE).min(MOST_SAMPLES);
         let (direct, topology) = (&mut self.direct, &*self.receipts.topology);
         for (part, flow) in self.flows.owing() {
             let asked = direct.asked.get(part).map(|it| it.witnesses.seats).unwrap_or_default();
             let overdue_at =
-                flow.testimony.requested_at + flow.outlook.trip + TUNING.short_patience;
-            let is_overdue = !is_lagging && (flow.outlook.is_far || overdue_at <= now);
+                flow.testimony.waits_since() + flow.outlook.trip + TUNING.short_patience;
+            let is_overdue = !is_queued && (flow.outlook.is_far || overdue_at <= now);
             let has_path = |&seat: &u8| paths.contact(topology.host(part, seat).0).is_some();
             let taken = &mut direct.more_witnesses[usize::from(flow.outlook.is_far)];
             let room = if is_overdue { most - *taken } else { 0 };
