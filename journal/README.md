@@ -105,7 +105,7 @@ Entries name releases by their commits, and [the changelog](../CHANGELOG.md) has
 
 | Entry | What won | By how much |
 |---|---|---|
-| [what-a-successor-inherits](what-a-successor-inherits.md) | A successor keeps the direct path's replies, and missing hosts' tries | It saves a round trip or two, and up to 1 s in a satellite store. |
+| [what-a-successor-inherits](what-a-successor-inherits.md) | A successor keeps the direct path's replies, and missing hosts' tries | At full size, 2 of 189 questions missed around three faults, against 22 of 190 earlier. Other changes helped too. |
 | [confirming-a-change](confirming-a-change.md) | A change is confirmed once a majority has applied it | A resumed querier can no longer have it overwritten. It costs one round trip. |
 | [storage](storage.md) | One `fjall` database for the log and the answers | With 100,000 answers, a save takes 3.1 ms and a refill 28 s. |
 | [recovery](recovery.md) | Asking the others at every start, over trusting the disk | None of 65,928 answers was lost. A weaker rule fails four tests. |
@@ -218,7 +218,8 @@ Entries name releases by their commits, and [the changelog](../CHANGELOG.md) has
 | [crates](crates.md) | Each role became a crate, and the agent a program of its own | A host installs 10.0 MB instead of 30.4. Answers are no slower, and a first build is 8% dearer. |
 | [querier-layers](querier-layers.md) | The querier became a crate for each layer | Only the top one depends on the HTTP server, and a relay on no YARA engine. |
 | [libraries](libraries.md) | Each job done by hand was tried against a library | Three were replaced. `roaring` is about 50 times slower for seats, and `procfs` cannot read a process whose name is not UTF-8. |
-| [releasing-0.3.0](releasing-0.3.0.md) | The upgrade from 0.2.1, the packages and the reproductions of old bugs were run on 0.3.0 | The entry has each result. |
+| [releasing-0.3.0](releasing-0.3.0.md) | Misleading advice was mended, and metrics were added for backups and certificates | Four shipped alerts had fired on a healthy fleet. |
+| [four-incidents](four-incidents.md) | The four guides were worked on 12 real agents | Three wrong no's, from unclear tables of versions and from hosts that had just restarted. |
 | [operator](operator.md) | The operations guide under systemd, and the tests under stress | A restore that left the fleet down, a querier that was ready without a majority, and ten smaller faults. |
 | [guide](guide.md) | A new user went from nothing to a mixed fleet, and from an alert to the file | Eleven things misled or blocked them. |
 | [whole-readings-of-logs](whole-readings-of-logs.md) | Only a snapshot, or alerts that add up to Suricata's counter, say no | Seven expected failures and 500 lines went. Differential queries lose their no. |
