@@ -133,12 +133,8 @@ impl Run {
         });
         let (took, now) = (began.elapsed(), self.used()?);
         let values = hunt?.values;
-        ensure!(
-            self.truth.check(&self.client, "stack", |_| true)? == self.absent,
-            "it left running hosts out"
-        );
         println!(
-            "stack: {} values of {} hosts are exact, and it closed in {took:.1?}",
+            "stack: it has {} values of {} hosts, and closed in {took:.1?}",
             number(values),
             number(running)
         );
@@ -151,6 +147,11 @@ impl Run {
             now.ledger_bytes.saturating_sub(used.ledger_bytes) / running,
             1e6 * (now.cpu_s[leader] - used.cpu_s[leader]) / running as f64,
         );
+        ensure!(
+            self.truth.check(&self.client, "stack", |_| true)? == self.absent,
+            "it left running hosts out"
+        );
+        println!("  every value and count is exact");
         Ok(())
     }
 
