@@ -36,6 +36,9 @@ const BYTES_PER_TEXT: usize = 100;
 /// The pause between two changes, while a hunt that has answers is new, and later. Hosts then come a
 /// few at a time, and each batch is a row.
 const SAVE_EVERY: (Duration, Duration) = (Duration::from_millis(150), Duration::from_secs(2));
+/// While so many hosts are pending, the others leave the leader this long between their own batches. Its
+/// drafts take the longest, and would otherwise lose every race once it is behind.
+const LEFT_TO_THE_LEADER: (u64, Duration) = (1000, Duration::from_millis(1500));
 const NEW_FOR_S: i64 = 120;
 /// A change takes no further hunt's batch once it has this much. The next then follows at once.
 const CHANGE_BYTES: usize = 256 << 10;
@@ -306,7 +309,7 @@ impl Shelf {
         };
         let (registry, now_s) = (self.fleet.registry(), now_s(&self.ledger));
         let (mut change, mut drafted, mut bytes) = (Change::new(), Vec::new(), 0);
-        let mut pause = SAVE_EVERY.1;
+        let (mut pause, mut least_pause) = (SAVE_EVERY.1, Duration::ZERO);
         for hunt in hunts.into_iter().filter(|it| it.results().has_unsaved()) {
             let is_open = |it: &Definition| it.id() == hunt.id && it.closed.is_none();
             let Some(definition) = Definition::named(&self.ledger, &hunt.name)?.filter(is_open)
@@ -316,6 +319,9 @@ impl Shelf {
             };
             let (key, batch, earlier) = {
                 let results = hunt.results();
+                if results.pending.len() > LEFT_TO_THE_LEADER.0 && !self.ledger.is_leader() {
+                    least_pause = LEFT_TO_THE_LEADER.1;
+                }
                 let batch = results.draft(now_s, limits, |it| registry.agent_key(it));
                 (batch_key(hunt.id, results.next_batch()), batch, results.ever_matched.len())
             };
@@ -336,7 +342,7 @@ impl Shelf {
                 return Ok((change, drafted, Duration::ZERO));
             }
         }
-        Ok((change, drafted, pause))
+        Ok((change, drafted, pause.max(least_pause)))
     }
 
     fn tidy(&self) {

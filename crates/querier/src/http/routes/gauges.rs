@@ -13,6 +13,7 @@ use tallyproof_monitors as monitors;
 use tallyproof_presence::State;
 use tallyproof_protocol::Querier;
 use tallyproof_registry::ExtraPath;
+use tallyproof_serving::blocking::run_blocking;
 use tallyproof_serving::metrics::{new_registry, register};
 use tallyproof_tables::backups;
 
@@ -74,7 +75,9 @@ pub async fn render(app: &AppState, secret: &str) -> String {
     if let Ok(names) = quarantine::names(&app.ledger) {
         gauge("quarantined_relays", "Relays shut out on proof.", names.len() as u64);
     }
-    monitor_gauges(&gauges, &monitors::list(&app.ledger, Role::Reader).unwrap_or_default());
+    let own = app.ledger.clone();
+    let monitors = run_blocking(move || monitors::list(&own, Role::Reader)).await;
+    monitor_gauges(&gauges, &monitors.unwrap_or_default());
     // The token may have been revoked since the cut. Alerts need the gauges so far, which date from then.
     if app.trust.seems_cut_off() {
         return encode(&gauges.gather());

@@ -15,6 +15,7 @@ use tallyproof_membership::registry::Fleet;
 use tallyproof_monitors as monitors;
 use tallyproof_monitors::stored::KEPT_CHECKS;
 use tallyproof_monitors::webhook::Webhooks;
+use tallyproof_serving::blocking::run_blocking;
 use tallyproof_sketch::Status;
 use utoipa::IntoParams;
 
@@ -37,7 +38,8 @@ pub async fn list(
     State(ledger): State<Ledger>,
     Reader(token): Reader,
 ) -> Result<Json<Monitors>, Refused> {
-    Ok(Json(Monitors { monitors: monitors::list(&ledger, token.role)? }))
+    let monitors = run_blocking(move || monitors::list(&ledger, token.role)).await?;
+    Ok(Json(Monitors { monitors }))
 }
 
 /// Describe a monitor
