@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tallyproof_api::refusal::RefusalCode;
-use tallyproof_ledger::Ledger;
+use tallyproof_ledger::{Ledger, Status};
 use tallyproof_serving::blocking::run_blocking;
 use tallyproof_serving::config::QuerierConfig;
 use tallyproof_serving::deadlines::ledger_deadline;
@@ -61,6 +61,15 @@ impl Trust {
 
     pub fn seems_cut_off(&self) -> bool {
         self.synced.borrow().elapsed() > CUT_OFF_AFTER
+    }
+
+    /// A querier that hears a leader is still not ready if it cannot call that.
+    pub fn correct(&self, status: Status) -> Status {
+        let reason = "this querier hears a leader, but its calls to the others get no reply";
+        match status.ready && self.seems_cut_off() {
+            true => Status { ready: false, reason: Some(reason.into()), ..status },
+            false => status,
+        }
     }
 
     /// Whether this querier has, by the deadline, all that was committed before `since`.

@@ -1,8 +1,8 @@
 //! From a question to its saved answer: admit it, have the sweeper sweep the fleet, and save.
 
-pub mod admission;
 pub mod earlier_matches;
 pub mod fact_names;
+mod group_room;
 pub mod handover;
 mod joined;
 pub mod late;

@@ -21,10 +21,10 @@ use tallyproof_question::{MAX_EXPRESSION_BYTES, Question, lint};
 use tallyproof_serving::deadlines::REPLY_WITHIN;
 use tallyproof_serving::metrics::Metrics;
 use tallyproof_serving::refusal::{Ground, Refusal};
+use tallyproof_serving::room::Room;
 use tallyproof_sketch::{Answer, Doubt, Status};
 use tokio::time::timeout_at;
 
-use super::admission::Admission;
 use super::sweeper::{Counted, Sweeper};
 
 /// The time kept at the end of a request for saving: this much, or a fifth of the request's time if
@@ -40,11 +40,14 @@ const KEY_UNCHECKED: &str = "this querier is in touch with too few others to che
 const NOT_SAVED: &str = "too few queriers confirmed an answer under this Idempotency-Key: ask \
     again with the same key, or without one for a count that is not saved";
 const CUT_OFF: &str = "this querier is out of touch with the others, and has no room: ask another";
+const ID_TAKEN: &str = "another answer was saved under this one's ID: ask again";
 const NOT_FOUND: &str = "no answer to this question is known to have been saved: ask again";
 
 pub struct Pipeline {
     ledger: Ledger,
-    admission: Admission,
+    /// A place for each question in flight. A large or struggling fleet has time for fewer, which the
+    /// protocol's `is_fair_share` divides in the same way.
+    admission: Room,
     sweeper: Arc<Sweeper>,
     metrics: Arc<Metrics>,
     trust: Arc<Trust>,
@@ -78,7 +81,7 @@ pub struct IdempotencyKey {
 impl Pipeline {
     pub fn new(
         ledger: Ledger,
-        admission: Admission,
+        admission: Room,
         sweeper: Arc<Sweeper>,
         metrics: Arc<Metrics>,
         trust: Arc<Trust>,
@@ -167,8 +170,8 @@ impl Pipeline {
         {
             return Err(key_unchecked());
         }
-        let place = self.admission.admit(&request.asker).ok_or_else(Refusal::overloaded)?;
-        let (held, name) = (place.others_held, request.asker.clone());
+        let place = self.admission.take(&request.asker, 1).ok_or_else(Refusal::overloaded)?;
+        let (held, name) = (place.others(), request.asker.clone());
         let asker = Asker { held, name, goes_first: false, watched: request.watched };
         self.collect_as(asker, request).await
     }
@@ -256,6 +259,11 @@ impl Pipeline {
             Ok(Saved::New) => as_saved,
             Ok(Saved::Earlier { answer, .. }) => return if_same_options(request, answer),
             Ok(Saved::Conflict) => return Err(key_taken()),
+            // Not even as an unsaved count, since its ID would read back as another answer.
+            Ok(Saved::IdTaken) => {
+                tracing::error!(id = %answer.id, "another answer was saved under this ID");
+                return Err(Refusal::unavailable(ID_TAKEN).coded(RefusalCode::NotSaved));
+            }
             Err(error) => {
                 // An answer under this key may have been replicated to our disk since the first
                 // look-up.

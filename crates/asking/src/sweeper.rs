@@ -37,6 +37,7 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep_until, timeout};
 
 use super::earlier_matches::{note_asker, recall};
+use super::group_room::GroupRoom;
 use super::handover::PING_EVERY;
 use super::joined::Joined;
 use super::late::{Followed, LateRecords};
@@ -57,6 +58,7 @@ pub struct Sweeper {
     fleet: Arc<Fleet>,
     overlay: Arc<Overlay>,
     joined: Arc<Joined<Option<Outcome>>>,
+    group_room: GroupRoom,
     clones: Arc<Clones>,
     standing: Arc<Standing>,
     pub late: Arc<LateRecords>,
@@ -178,7 +180,8 @@ impl Sweeper {
     ) -> Self {
         let clones = standing.clones.clone();
         let late = LateRecords::new(ledger.clone(), fleet.clone(), overlay.clone(), clones.clone());
-        Self { ledger, fleet, overlay, joined: Joined::new(), clones, standing, late: late.into() }
+        let (joined, group_room) = (Joined::new(), GroupRoom::new());
+        Self { ledger, fleet, overlay, joined, group_room, clones, standing, late: late.into() }
     }
 
     /// Gets an answer, from the sweeper if there is one. The fleet has until `until`, and the sweeper's
@@ -539,6 +542,8 @@ impl Sweeper {
     ) -> Result<Swept, Refusal> {
         let until = Instant::now() + within;
         let confirmed_by = if is_repeat { until + OVERTIME } else { until };
+        let is_grouped = prompt.options.needs_fingerprints();
+        let reserved = is_grouped.then(|| self.group_room.reserve(&asker)).transpose()?;
         let mut recalled = recall(&self.ledger, &self.overlay, &prompt).await;
         let outsiders = self.standing.outsiders.known().await?;
         let mut peers = [self.ledger.watch_leader(), self.overlay.role.watch()];
@@ -580,6 +585,9 @@ impl Sweeper {
                 break (collected, late, known, asked);
             }
         };
+        if let Some(reserved) = reserved {
+            self.group_room.charge(&asker, reserved, collected.group_bytes())?;
+        }
         let first_ping = first_ping.await.unwrap_or_default();
         // Relays can take a querier's routes, but not its peers too.
         let was_cut_off = (!had_peers || peers.iter().any(|it| it.borrow().has_changed()))

@@ -48,6 +48,8 @@ pub enum Outcome {
     /// An answer to another expression was saved under this idempotency key.
     KeyConflict,
     Changed(Changed),
+    /// Another answer was saved under this ID, and none under this idempotency key.
+    IdTaken,
 }
 
 impl Command {

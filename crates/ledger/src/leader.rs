@@ -13,7 +13,7 @@ use tokio::time::{timeout, timeout_at};
 use crate::consensus::{Command, LEASE, LeaderId, Outcome};
 use crate::node::{Node, Raft};
 use crate::peers::{ADDRESSES, Replacement, Reply, Request, timeout_for};
-use crate::store::{Found, Lookup, Serial};
+use crate::store::{Found, Lookup, Serial, View};
 use crate::{Change, Changed, NodeId, Table, Unavailable, appliers};
 
 /// An answer counts as saved once it is on this many disks.
@@ -28,7 +28,9 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// How long a peer's task is worked on. No caller waits longer for one attempt.
 const LONGEST_ATTEMPT: Duration = Duration::from_secs(30);
 const LONGEST_LAG: Duration = Duration::from_secs(5);
-const LARGE_BYTES: usize = 256 << 10;
+const LARGE_CHANGE_BYTES: usize = 256 << 10;
+/// Only an answer with many groups is larger.
+const LARGE_SAVE_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Task {
@@ -252,27 +254,41 @@ impl Node {
         }
     }
 
-    /// Large changes go one at a time, and one that can no longer be made goes without its writes.
-    /// Otherwise each retry of a change that is only slow would keep a slow link as busy again.
+    /// Large commands go one at a time, so that a small one waits behind one at most. One that has
+    /// been applied, or can no longer be, is not sent again. Otherwise each retry of a command that is
+    /// only slow would keep a slow link as busy again.
     async fn commit(
         &self,
         raft: &Raft,
         term: LeaderId,
-        command: Command,
+        mut command: Command,
     ) -> Result<Outcome, Unavailable> {
-        let (receipt, mut change) = match command {
-            Command::Change { receipt, change } if change.size_bytes() > LARGE_BYTES => {
-                (receipt, change)
-            }
-            small => return propose(raft, term, small).await.ok_or_else(|| self.no_leader()),
-        };
-        let (turn, whole) = (self.large_change.clone().lock_owned().await, change.clone());
-        self.barrier(raft).await?;
-        if self.peek(move |view| Ok(view.receipt(receipt)?.is_some() || !view.meets(&whole)?))? {
-            // No row has this revision. A retry gets the first result, by its receipt.
-            change = Change::new().expect(REPLACEMENTS, "", Some(0)).into();
+        let is_save = matches!(command, Command::Save(_));
+        if command.size_bytes() <= if is_save { LARGE_SAVE_BYTES } else { LARGE_CHANGE_BYTES } {
+            return propose(raft, term, command).await.ok_or_else(|| self.no_leader());
         }
-        let (raft, command) = (raft.clone(), Command::Change { receipt, change });
+        let turn = self.large_command.clone().lock_owned().await;
+        match command.clone() {
+            Command::Save(packed) => {
+                let earlier = self.read(move |store| store.view()?.earlier_save(&packed)).await?;
+                if let Some(outcome) = earlier {
+                    return Ok(outcome);
+                }
+            }
+            Command::Change { receipt, change } => {
+                self.barrier(raft).await?;
+                let is_settled = move |view: &View| {
+                    Ok(view.receipt(receipt)?.is_some() || !view.meets(&change)?)
+                };
+                if self.peek(is_settled)? {
+                    // No row has this revision. A retry gets the first result, by its receipt.
+                    let change = Change::new().expect(REPLACEMENTS, "", Some(0)).into();
+                    command = Command::Change { receipt, change };
+                }
+            }
+            Command::Expire { .. } => {}
+        }
+        let raft = raft.clone();
         let commit = tokio::spawn(async move {
             let _turn = turn;
             propose_while_leading(&raft, term, command).await
@@ -442,7 +458,7 @@ pub fn too_few_disks() -> Unavailable {
     ))
 }
 
-fn wrong_result() -> Unavailable {
+pub fn wrong_result() -> Unavailable {
     Unavailable::new(
         "the leader's reply was of the wrong kind; do all queriers run the same version?",
     )

@@ -13,7 +13,7 @@ use tokio::time::timeout_at;
 use crate::absence::{self, Searched};
 use crate::consensus::{Command, Outcome};
 use crate::later_changes::REPEATED;
-use crate::leader::{COPIES, Task, too_few_disks};
+use crate::leader::{COPIES, Task, too_few_disks, wrong_result};
 use crate::node::{Handler, Node};
 use crate::peers::{Lane, Request};
 use crate::record::Packed;
@@ -37,7 +37,7 @@ const MAX_RECORD_BYTES: usize = 32 << 20;
 /// It needs a multi-threaded tokio runtime, and stops when its last clone is dropped.
 #[derive(Clone)]
 pub struct Ledger {
-    node: Arc<Node>,
+    pub(crate) node: Arc<Node>,
     stop: watch::Sender<bool>,
     task: Arc<Mutex<Option<JoinHandle<()>>>>,
 }
@@ -106,7 +106,7 @@ impl Ledger {
     pub fn serving_status(&self) -> Status {
         let status = self.status();
         if status.ready && self.is_poorly_linked() {
-            let reason = "this querier's links to most of the others lose packets: ask another";
+            let reason = "this querier's links to most of the others lose packets, or let no calls in: ask another";
             return Status { ready: false, reason: Some(reason.into()), ..status };
         }
         status
@@ -288,7 +288,9 @@ impl Ledger {
                         return Ok(Saved::Earlier { id: summary.id, answer });
                     }
                 }
-                _ => return Ok(Saved::New),
+                (Outcome::IdTaken, _) => return Ok(Saved::IdTaken),
+                (Outcome::Done, _) => return Ok(Saved::New),
+                (Outcome::Repeat | Outcome::Changed(_), _) => return Err(wrong_result()),
             }
         }
     }

@@ -58,7 +58,9 @@ pub use later_changes::{Describe, Judge, LaterWrite, Replay};
 pub use ledger::Ledger;
 pub use operator::Operator;
 pub use peers::PeerTls;
-pub use record::{AnswerPage, HistoryFilter, HistoryPage, Keyed, Record, Saved, Summary};
+pub use record::{
+    AnswerPage, HistoryFilter, HistoryPage, Keyed, PAGE_BYTES, Record, Saved, Summary,
+};
 pub use recovery::CALL_FOR_OPERATOR;
 pub use retention::SETTINGS;
 pub use snapshot::{Snapshot, Term};

@@ -30,6 +30,8 @@ const PAUSE_EXCUSES_FOR: Duration = Duration::from_millis(1500);
 const PAUSES_KEPT_FOR: Duration = Duration::from_secs(20);
 /// A lossy link has lucky moments.
 const POOR_FOR_AT_LEAST: Duration = Duration::from_secs(2);
+/// A peer's first pulse after a start, a pause or an outage may take a while to get through.
+const UNCALLED_FOR_AT_LEAST: Duration = Duration::from_secs(3);
 
 /// What a querier says of itself in reply to a pulse.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -71,6 +73,8 @@ struct Link {
     /// `None` if it has failed to reply since.
     last_reply: Option<Pulse>,
     replied_at: Option<Instant>,
+    /// Since when it has said that others reply to its pulses, and this querier does not.
+    cannot_call_since: Option<Instant>,
 }
 
 struct Exchange {
@@ -152,7 +156,22 @@ impl Links {
         if reply.is_none() {
             link.exchanges.retain(|it| it.ended.is_some());
         }
+        let cannot_call =
+            |it: &Pulse| it.is_willing && !it.seen.is_empty() && !it.seen.contains_key(&self.own);
+        link.cannot_call_since = (reply.as_ref().is_some_and(cannot_call))
+            .then_some(link.cannot_call_since.or(link.replied_at))
+            .flatten();
         link.last_reply = reply;
+    }
+
+    /// Whether a majority that this querier can call includes some that cannot call it, as behind a
+    /// firewall. They still get a leader's heartbeats, so only this querier can know.
+    pub fn cannot_be_called(&self, now: Instant) -> bool {
+        let is_one_way =
+            |it: &&Link| it.cannot_call_since.is_some_and(|at| at + UNCALLED_FOR_AT_LEAST <= now);
+        let replying = self.peers.values().filter(|it| it.last_reply.is_some());
+        let (one_way, others): (Vec<_>, Vec<_>) = replying.partition(is_one_way);
+        !one_way.is_empty() && others.len() < self.others_needed
     }
 
     pub fn replies(&self, peer: NodeId) -> bool {
@@ -167,7 +186,7 @@ impl Links {
         Pulse { is_willing: is_sound && !self.is_retiring, has_paused, keeps_pausing, seen }
     }
 
-    /// The queriers that need a lossy link for a majority, while a willing one has sound links to one.
+    /// The queriers that need a lossy or one-way link for a majority, while a willing one has sound links to one.
     pub fn poorly_linked(&mut self, is_sound: bool, now: Instant) -> BTreeSet<NodeId> {
         let own = self.pulse(is_sound, now);
         let all = BTreeMap::from_iter(self.replies_heard().chain([(self.own, &own)]));
@@ -199,7 +218,8 @@ impl Links {
         let fittest = fit.filter(|(_, it)| are_all_pausing || !it.keeps_pausing);
         let fittest = BTreeSet::from_iter(fittest.map(|(&id, _)| id));
         if !fittest.is_empty() {
-            let poor = Vec::from_iter(all.keys().filter(is_poor).copied());
+            let mut poor = Vec::from_iter(all.keys().filter(is_poor).copied());
+            poor.extend(self.cannot_be_called(now).then_some(self.own));
             self.fittest = fittest;
             self.poor_until.extend(poor.into_iter().map(|id| (id, now + POOR_FOR_AT_LEAST)));
         }

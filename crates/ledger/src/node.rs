@@ -81,7 +81,7 @@ pub struct Node {
     /// Held while the leader marks answers as saved.
     pub marking: tokio::sync::Mutex<()>,
     /// Held while a large change is on its way to the followers.
-    pub large_change: Arc<tokio::sync::Mutex<()>>,
+    pub large_command: Arc<tokio::sync::Mutex<()>>,
     /// The last term in which this querier has committed its mark. See `store/line.rs`.
     pub marked_term: Arc<tokio::sync::Mutex<Option<LeaderId>>>,
 }
@@ -154,7 +154,7 @@ impl Node {
             doubted_below: AtomicU64::new(0),
             leader_lacks_copies: AtomicBool::new(false),
             marking: Default::default(),
-            large_change: Arc::default(),
+            large_command: Arc::default(),
             marked_term: Arc::default(),
         }
     }

@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 /// A shorter word in a search, such as `22`, would begin many IDs by chance.
 const SHORTEST_ID: usize = 4;
 
+/// What a caller's page of answers may hold, besides its last.
+pub const PAGE_BYTES: usize = 8 << 20;
+
 /// An answer's place in the order of saving: 0, 1, 2 and so on, the same on every querier.
 pub type Serial = u64;
 
@@ -42,6 +45,8 @@ pub enum Saved {
     Earlier { id: String, answer: Bytes },
     /// The key was taken by another expression. Nothing was saved.
     Conflict,
+    /// Another answer has this ID. Nothing was saved.
+    IdTaken,
 }
 
 #[derive(Clone, Debug)]
@@ -68,6 +73,8 @@ pub struct HistoryFilter {
     pub before: Option<u64>,
     /// 0 means 50. At most 1,000.
     pub limit: usize,
+    /// A page also ends once its answers have this many bytes.
+    pub max_bytes: Option<usize>,
 }
 
 #[derive(Clone, Debug)]
@@ -128,7 +135,7 @@ pub(crate) struct Label {
 }
 
 /// A zstd frame. Its checksum guards the bytes all the way from the asker to the reader.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Compressed(pub Bytes);
 
 impl Summary {
@@ -152,6 +159,12 @@ impl Packed {
             evidence: Compressed::new(&record.evidence)?,
             label: Label { key: record.key, summary: record.summary },
         })
+    }
+
+    /// Whether a reader would get the same bytes, by ID and by key.
+    pub fn reads_as(&self, other: &Packed) -> bool {
+        (&self.label.key, &self.answer, &self.evidence)
+            == (&other.label.key, &other.answer, &other.evidence)
     }
 
     pub fn size_bytes(&self) -> usize {

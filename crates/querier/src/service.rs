@@ -15,7 +15,6 @@ use rustix::fs::Mode;
 use tallyproof_access::sign_on::SignOn;
 use tallyproof_access::tokens::TokenStore;
 use tallyproof_access::trust::Trust;
-use tallyproof_asking::admission::Admission;
 use tallyproof_asking::earlier_matches::SavedMatches;
 use tallyproof_asking::handover::Handover;
 use tallyproof_asking::pipeline::Pipeline;
@@ -53,6 +52,7 @@ use tallyproof_serving::config::QuerierConfig;
 use tallyproof_serving::deadlines::REPLY_WITHIN;
 use tallyproof_serving::metrics::Metrics;
 use tallyproof_serving::outbound::Outbound;
+use tallyproof_serving::room::Room;
 use tallyproof_serving::supervisor::Supervisor;
 use tallyproof_tables::{AMENDMENTS, KEYS, SNAPSHOTS, TOKENS};
 use tokio::runtime::{Builder, Handle};
@@ -193,7 +193,7 @@ async fn serve<L: Link>(
     });
     let builds = Arc::new(Builds::new(core.ledger()));
     tasks.spawn(builds.clone().save());
-    let admission = Admission::new(core.config.max_in_flight);
+    let admission = Room::new(core.config.max_in_flight);
     let handover =
         Handover::start(tasks, core.ledger(), core.fleet(), core.overlay(), ledger_runtime);
     let trust = Trust::start(tasks, core.ledger(), &core.config);
@@ -353,7 +353,7 @@ impl Core<'_> {
     fn start_asking(
         &self,
         standing: Arc<Standing>,
-        admission: Admission,
+        admission: Room,
         trust: Arc<Trust>,
     ) -> (Arc<Sweeper>, Arc<Pipeline>) {
         let sweeper =

@@ -16,6 +16,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::refusal::{Ground, Refusal};
+use crate::room::{Held, Room};
 
 /// A caller may use one core, and run ahead of that by this much.
 pub(crate) const PROCESSOR_BURST: Duration = Duration::from_millis(200);
@@ -23,6 +24,9 @@ pub(crate) const PROCESSOR_BURST: Duration = Duration::from_millis(200);
 const RESULTS_PER_CHANGE: u32 = 100;
 const THREADS: usize = 8;
 const LARGE_BODIES: usize = 8;
+/// For all tokens' large bodies, and as much for all nodes'. One caller's half holds eight of the
+/// largest feeds.
+const BODY_ROOM_BYTES: usize = 320 << 20;
 /// A caller with this much unread gets no large reply. With twice as much it gets nothing done.
 const MAX_UNREAD_BYTES: usize = 128 << 20;
 
@@ -35,26 +39,38 @@ pub struct Limits {
     in_progress: usize,
     /// How many changes may be made at once, and after that how far apart.
     changes: (u32, Duration),
+    is_node: bool,
 }
 
 impl Limits {
     /// Enough to enrol every relay by name.
-    pub const TOKEN: Self = Self { in_progress: 128, changes: (5000, Duration::from_secs(10)) };
+    pub const TOKEN: Self =
+        Self { in_progress: 128, changes: (5000, Duration::from_secs(10)), is_node: false };
     /// Nothing may put off a revocation.
     pub const ADMIN: Self = Self { changes: (1, Duration::ZERO), ..Self::TOKEN };
-    pub const NODE: Self = Self { in_progress: 8, changes: (60, Duration::from_secs(60)) };
+    pub const NODE: Self =
+        Self { in_progress: 8, changes: (60, Duration::from_secs(60)), is_node: true };
 }
 
 /// A caller has one share for its questions and another for the rest, so neither delays the other.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Lane {
-    /// [`tallyproof_asking::admission`] limits how many are in progress.
+    /// The querier's `max_in_flight` limits how many are in progress.
     Questions,
     Other,
 }
 
-#[derive(Default)]
-pub struct Callers(Mutex<Shares>);
+pub struct Callers {
+    shares: Mutex<Shares>,
+    /// Tokens' and nodes', since there are enough nodes to fill any room.
+    bodies: [Room; 2],
+}
+
+impl Default for Callers {
+    fn default() -> Self {
+        Self { shares: Mutex::default(), bodies: [BODY_ROOM_BYTES; 2].map(Room::new) }
+    }
+}
 
 #[derive(Default)]
 struct Shares {
@@ -69,10 +85,11 @@ pub struct Visit {
     lane: Lane,
     /// Set once the caller has shown who it is.
     share: OnceLock<(Arc<Share>, OwnedSemaphorePermit)>,
-    large_body: OnceLock<OwnedSemaphorePermit>,
+    large_body: Mutex<Option<(OwnedSemaphorePermit, Held)>>,
 }
 
 pub struct Share {
+    name: String,
     limits: Limits,
     /// Requests that were held back pass this one at a time, in order.
     door: tokio::sync::Mutex<()>,
@@ -117,7 +134,7 @@ impl Visit {
         handler: impl Future<Output = T>,
     ) -> (T, Option<Arc<Share>>) {
         let visit =
-            Arc::new(Self { callers, lane, share: OnceLock::new(), large_body: OnceLock::new() });
+            Arc::new(Self { callers, lane, share: OnceLock::new(), large_body: Mutex::default() });
         let handler = tallyproof_ledger::Ledger::metered(|| Box::pin(turn_to_read()), handler);
         let reply = VISIT.scope(visit.clone(), visit.clone().time(handler)).await;
         (reply, visit.share())
@@ -157,13 +174,23 @@ pub async fn resume() -> Result<(), Refusal> {
     lane.wait_for(share.paid_up()).await
 }
 
-/// Waits until the present caller may have another large body in memory, until its request ends.
-pub async fn hold_large_body() -> Result<(), Refusal> {
+/// Counts the present request's body as large, with the bytes that have come, until the request ends or
+/// this refuses.
+pub async fn hold_large_body(bytes: usize) -> Result<(), Refusal> {
     let Some((visit, share)) = VISIT.try_with(Arc::clone).ok().zip(present()) else {
         return Ok(());
     };
-    let place = visit.lane.wait_for(share.large_bodies.clone().acquire_owned()).await?;
-    visit.large_body.set(place.expect("it is never closed")).ok();
+    let so_far = lock(&visit.large_body).take();
+    let held = match so_far {
+        Some((place, mut held)) => held.resize(bytes).then_some((place, held)),
+        None => {
+            let place = visit.lane.wait_for(share.large_bodies.clone().acquire_owned()).await?;
+            let room = &visit.callers.bodies[usize::from(share.limits.is_node)];
+            place.ok().zip(room.take(&share.name, bytes))
+        }
+    };
+    let full = || Refusal::unavailable("too many large bodies are being read: try again");
+    *lock(&visit.large_body) = Some(held.ok_or_else(full)?);
     Ok(())
 }
 
@@ -244,7 +271,7 @@ pub fn timed<T>(work: impl FnOnce() -> T, share: impl FnOnce() -> Option<Arc<Sha
 
 impl Callers {
     fn share(&self, caller: (Lane, String), limits: Limits) -> Arc<Share> {
-        let (mut shares, now) = (lock(&self.0), Instant::now());
+        let (mut shares, now) = (lock(&self.shares), Instant::now());
         if shares.all.len() > 2 * shares.kept {
             let owes = |used: &Used| {
                 used.processor_until.max(used.changes_until).max(used.results_until) > now
@@ -252,7 +279,7 @@ impl Callers {
             shares.all.retain(|_, share| Arc::strong_count(share) > 1 || owes(&share.used()));
             shares.kept = shares.all.len();
         }
-        let share = shares.all.entry(caller).or_insert_with(|| {
+        let share = shares.all.entry(caller).or_insert_with_key(|(_, name)| {
             let unread = HashMap::new();
             let used = Used {
                 processor_until: now,
@@ -264,6 +291,7 @@ impl Callers {
             let [places, threads, large_bodies] =
                 [limits.in_progress, THREADS, LARGE_BODIES].map(|n| Semaphore::new(n).into());
             Arc::new(Share {
+                name: name.clone(),
                 limits,
                 door: Default::default(),
                 places,

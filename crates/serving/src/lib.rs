@@ -9,6 +9,7 @@ pub mod metrics;
 pub mod names;
 pub mod outbound;
 pub mod refusal;
+pub mod room;
 pub mod supervisor;
 #[cfg(any(test, feature = "test-hooks"))]
 pub mod testing;

@@ -12,7 +12,7 @@ use super::keys::{self, ANSWER, BY_ID, BY_KEY, EVIDENCE, LABEL};
 use super::{Fault, Head, Serial, Store, View, encode};
 use crate::consensus::Outcome;
 use crate::record::{Compressed, Label, Packed};
-use crate::{AnswerPage, HistoryFilter, HistoryPage, Keyed, Summary};
+use crate::{AnswerPage, HistoryFilter, HistoryPage, Keyed, PAGE_BYTES, Summary};
 
 /// How many answers one call may look at, so that a search that finds nothing stays cheap.
 const MAX_SCANNED: usize = 50_000;
@@ -47,6 +47,22 @@ impl View {
         Ok(self.indexed(BY_ID, id)?.is_some())
     }
 
+    /// What saving this would come to, if its ID or its key is taken. It is `Done` only if these very
+    /// bytes are stored, which a damaged copy cannot show.
+    pub fn earlier_save(&self, packed: &Packed) -> Result<Option<Outcome>, Fault> {
+        let Label { key, summary } = &packed.label;
+        let by_id = self.indexed(BY_ID, &summary.id)?.map(|(serial, _)| serial);
+        if by_id.is_some_and(|serial| self.packed(serial).is_ok_and(|it| it.reads_as(packed))) {
+            return Ok(Some(Outcome::Done));
+        }
+        let by_key = key.as_ref().map(|key| self.indexed(BY_KEY, key)).transpose()?.flatten();
+        Ok(match by_key {
+            Some((_, hash)) if *hash == keys::hash(&summary.expression) => Some(Outcome::Repeat),
+            Some(_) => Some(Outcome::KeyConflict),
+            None => by_id.map(|_| Outcome::IdTaken),
+        })
+    }
+
     pub(super) fn id_at(&self, serial: Serial) -> Option<String> {
         let label = self.head.serials.contains(&serial).then(|| self.label(serial).ok())??;
         (!label.summary.is_lost()).then_some(label.summary.id)
@@ -77,7 +93,8 @@ impl View {
         let oldest = self.head.serials.start;
         let mut next = filter.before.unwrap_or(Serial::MAX).clamp(oldest, self.head.serials.end);
         let (mut items, mut listed, mut scanned) = (Vec::new(), HashMap::new(), 0);
-        while next > oldest && scanned < MAX_SCANNED && items.len() < limit {
+        let mut room = filter.max_bytes.unwrap_or(usize::MAX);
+        while next > oldest && scanned < MAX_SCANNED && items.len() < limit && room > 0 {
             (next, scanned) = (next - 1, scanned + 1);
             let summary = self.label(next)?.summary;
             if summary.is_lost() || !filter.admits(&summary) {
@@ -89,7 +106,9 @@ impl View {
             let count = listed.entry((summary.expression.clone(), variant)).or_insert(0);
             *count += 1;
             if filter.per_question.is_none_or(|most| *count <= most) {
-                items.push(Keyed { summary, answer: self.answer(next)? });
+                let answer = self.answer(next)?;
+                room = room.saturating_sub(answer.len());
+                items.push(Keyed { summary, answer });
             }
         }
         Ok(HistoryPage { items, next: (next > oldest).then_some(next) })
@@ -106,12 +125,16 @@ impl View {
         let kept = self.head.serials.clone();
         let is_lost = |serial| self.label(serial).is_ok_and(|label| label.summary.is_lost());
         let serials = (first.max(kept.start)..kept.end).filter(|it| !is_lost(*it)).take(limit);
-        let answers = serials.map(|serial| Ok((serial, self.answer(serial)?)));
-        Ok(AnswerPage {
-            answers: answers.collect::<Result<_, Fault>>()?,
-            saved_end: kept.end,
-            kept,
-        })
+        let (mut answers, mut bytes) = (Vec::new(), 0);
+        for serial in serials {
+            let answer = self.answer(serial)?;
+            bytes += answer.len();
+            answers.push((serial, answer));
+            if bytes >= PAGE_BYTES {
+                break;
+            }
+        }
+        Ok(AnswerPage { answers, saved_end: kept.end, kept })
     }
 
     /// The serial after the oldest answers that were asked before `than_ms`, looking at no more
@@ -199,15 +222,8 @@ impl Store {
         batch: &mut OwnedWriteBatch,
         packed: &Packed,
     ) -> Result<Outcome, Fault> {
-        let Label { key, summary } = &packed.label;
-        if view.indexed(BY_ID, &summary.id)?.is_some() {
-            return Ok(Outcome::Done);
-        }
-        if let Some(key) = key
-            && let Some((_, expression_hash)) = view.indexed(BY_KEY, key)?
-        {
-            let same = *expression_hash == keys::hash(&summary.expression);
-            return Ok(if same { Outcome::Repeat } else { Outcome::KeyConflict });
+        if let Some(outcome) = view.earlier_save(packed)? {
+            return Ok(outcome);
         }
         self.put_answer(batch, head.serials.end, packed);
         head.serials.end += 1;

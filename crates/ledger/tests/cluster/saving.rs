@@ -202,3 +202,48 @@ async fn an_answer_on_two_disks_is_not_shown_until_it_reaches_the_third() {
     cluster.start(&[1]).await;
     assert!(cluster.at(1).answer("id-1", long_deadline()).await.unwrap().is_some());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_save_under_a_known_id_is_confirmed_only_for_the_bytes_that_are_stored() {
+    let cluster = Cluster::new(5).await;
+    let save = async |record| cluster.at(2).save(record, long_deadline()).await.unwrap();
+    for (number, bytes) in [(0, 4000), (1, 2 << 20)] {
+        let first = record_with_evidence(number, bytes);
+        assert_eq!(
+            [save(first.clone()).await, save(first.clone()).await],
+            [const { Saved::New }; 2]
+        );
+        let earlier = Saved::Earlier { id: first.summary.id.clone(), answer: first.answer.clone() };
+        let other_evidence = record_with_evidence(9, bytes).evidence;
+        let reworded = Record { answer: "{}".into(), ..first.clone() };
+        for other in [reworded, Record { evidence: other_evidence, ..first.clone() }] {
+            assert_eq!(save(other.clone()).await, earlier);
+            assert_eq!(save(Record { key: None, ..other.clone() }).await, Saved::IdTaken);
+            assert_eq!(save(Record { key: Some("free".into()), ..other }).await, Saved::IdTaken);
+        }
+        assert_eq!(
+            save(Record { key: Some("free".into()), ..first.clone() }).await,
+            Saved::IdTaken
+        );
+        let read = cluster.at(3).answer(&first.summary.id, long_deadline()).await.unwrap();
+        assert_eq!(read, Some(first.answer));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_page_of_large_answers_ends_early_and_the_next_goes_on_from_there() {
+    let cluster = Cluster::new(3).await;
+    let ledger = cluster.at(cluster.leader().await);
+    for number in 0..6 {
+        let large = Record { answer: vec![b' '; PAGE_BYTES / 4].into(), ..record(number) };
+        ledger.save(large, long_deadline()).await.unwrap();
+    }
+    ledger.sync(long_deadline()).await.unwrap();
+    let page = |before| {
+        ledger.history(HistoryFilter { before, max_bytes: Some(PAGE_BYTES), ..Default::default() })
+    };
+    let first = page(None).await.unwrap();
+    let second = page(first.next).await.unwrap();
+    assert_eq!((first.items.len(), second.items.len(), second.next), (4, 2, None));
+    assert_eq!(ledger.answers_from(0, 1000).await.unwrap().answers.len(), 4);
+}

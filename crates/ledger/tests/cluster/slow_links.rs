@@ -34,6 +34,19 @@ async fn a_large_change_crosses_once_however_often_its_caller_gives_up_and_tries
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_large_answer_crosses_once_however_often_its_caller_gives_up_and_tries_again() {
+    let cluster = Cluster::new(5).await;
+    cluster.save(1, 0..1).await;
+    cluster.cuts.limit(&cluster.ids(), Some(500_000));
+    let (leader, large) = (cluster.leader().await, record_with_evidence(9, 2 << 20));
+    for _ in 0..40 {
+        let soon = Instant::now() + Duration::from_millis(150);
+        _ = cluster.at(leader).save(large.clone(), soon).await;
+    }
+    cluster.save(leader, 1..2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn no_querier_says_that_it_can_save_while_the_log_is_held_up() {
     let cluster = Cluster::new(5).await;
     cluster.save(1, 0..1).await;

@@ -1,5 +1,6 @@
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::{Duration, Instant};
 
 use tallyproof_ledger::*;
 use tokio::sync::Notify;
@@ -67,6 +68,35 @@ async fn the_lead_leaves_a_data_centre_that_loses_packets() {
     let ready = || (1..=5).map(|id| cluster.at(id).saving_status().ready);
     let sends_clients_away = || ready().eq([false, false, true, true, true]).then_some(());
     eventually("only the clean majority says that it is ready", sends_clients_away).await;
+}
+
+/// Nothing passes on the connections that others open to this querier. Its own calls get replies.
+struct Firewall(AtomicU64);
+
+impl test_hooks::LinkFilter for Firewall {
+    fn passes(&self, _: NodeId, _: NodeId) -> bool {
+        true
+    }
+
+    fn stream(self: Arc<Self>, peer: NodeId) -> Option<test_hooks::Arrival> {
+        let is_walled = move || self.0.load(SeqCst) == peer;
+        Some(Box::new(move |_| Instant::now() + Duration::from_secs(3600) * u32::from(is_walled())))
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_that_the_others_cannot_call_passes_the_lead_on() {
+    let (mut cluster, firewall) = (Cluster::stopped(5), Arc::new(Firewall(0.into())));
+    let behind = |it| Config { link_filter: Some(firewall.clone()), ..it };
+    cluster.start_with(&cluster.ids(), behind).await;
+    cluster.ready().await;
+    let walled = cluster.leader().await;
+    firewall.0.store(walled, SeqCst);
+    for (number, other) in (0..).zip(cluster.all_but(&[walled])) {
+        cluster.save(other, [number]).await;
+    }
+    let is_unready = || (!cluster.at(walled).serving_status().ready).then_some(());
+    eventually("it sends clients away", is_unready).await;
 }
 
 /// A starved machine has the same effect as this distance.

@@ -139,8 +139,9 @@ impl Queue {
         // Finding that a question does not fit can take a compression, so none as long is tried again.
         let mut too_heavy = [usize::MAX; 2];
         for request @ Request { prompt, .. } in &self.0 {
-            let nth = alike.entry(request.key()).and_modify(|it| *it += 1).or_insert(0);
-            let place = *known.entry((request.key(), *nth / MAX_CALLERS)).or_insert_with(|| {
+            let nth = *alike.entry(request.key()).and_modify(|it| *it += 1).or_insert(0usize);
+            let query = (request.key(), nth / usize::from(MAX_CALLERS));
+            let place = *known.entry(query).or_insert_with(|| {
                 let limit = &mut too_heavy[usize::from(prompt.options.needs_fingerprints())];
                 let weight = Fill::weight(prompt);
                 let fits = fill.len() < queries && weight < *limit && fill.add(prompt);

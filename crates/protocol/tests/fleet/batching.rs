@@ -8,11 +8,11 @@ use rand::{
     rngs::SmallRng,
 };
 use tallyproof_protocol::{
-    Event, Node, Outbox,
+    Event, Node, Outbox, Prompt,
     wire::{FromAgent, Kind},
 };
 use tallyproof_question::MAX_EXPRESSION_BYTES;
-use tallyproof_sketch::{Answer, Status};
+use tallyproof_sketch::{Answer, AskOptions, Status};
 
 use crate::world::{BUDGET, World, assert_exactly, ms, on_every_seed, on_most_seeds};
 
@@ -332,4 +332,22 @@ fn more_callers_than_one_query_can_number_all_get_answers_of_their_own() {
     let answers = ask_together(&mut world, &vec!["n < 5".into(); 200]);
     assert_eq!(BTreeSet::from_iter(answers.iter().map(|it| it.id.0)).len(), 200);
     assert_eq!(world.sweeps.last().unwrap().sweep.queries(), 4);
+}
+
+/// A successor numbers its callers from 64 on.
+#[test]
+fn a_query_keeps_to_its_own_ids_however_many_alike_questions_do_not_fit_its_sweep() {
+    let mut world = World::new(120, 3, 3, 1);
+    world.warm_up();
+    let mut questions = vec![String::from("n < 5"); 320];
+    questions.splice(1..1, (0..7).map(|n| format!("n == {n}")));
+    let grouped = |it: &String| Prompt::new(it, AskOptions::grouped_by(Some("n % 2".into())));
+    let tickets = Vec::from_iter(
+        questions.iter().map(|it| world.submit_prompt(grouped(it), BUDGET).unwrap()),
+    );
+    world.pass(BUDGET);
+    let answers = tickets.iter().map(|it| world.replies.remove(it).unwrap().unwrap());
+    let mut queries = Vec::from_iter(answers.map(|it| it.id.0[1..].to_vec()));
+    queries.sort();
+    assert_eq!(queries.chunk_by(PartialEq::eq).map(<[_]>::len).max(), Some(64));
 }

@@ -8,7 +8,6 @@ use tallyproof_access::challenges::Challenges;
 use tallyproof_access::sign_on::SignOn;
 use tallyproof_access::tokens::TokenStore;
 use tallyproof_access::trust::Trust;
-use tallyproof_asking::admission::Admission;
 use tallyproof_asking::pipeline::Pipeline;
 use tallyproof_asking::sweeper::Sweeper;
 use tallyproof_hunting::shelf::Shelf;
@@ -31,6 +30,7 @@ use tallyproof_overlay::Overlay;
 use tallyproof_published::content::Content;
 use tallyproof_serving::config::QuerierConfig;
 use tallyproof_serving::metrics::Metrics;
+use tallyproof_serving::room::Room;
 
 use super::connections::Connections;
 use super::downloads::Downloads;
@@ -61,7 +61,8 @@ pub struct AppState {
     pub leases: Arc<Leases>,
     pub presence: Arc<Presence>,
     pub clones: Arc<Clones>,
-    pub admission: Admission,
+    /// A place for each question in flight.
+    pub admission: Room,
     pub sweeper: Arc<Sweeper>,
     pub pipeline: Arc<Pipeline>,
     pub content: Arc<Content>,

@@ -20,7 +20,7 @@ use tallyproof_monitors::event_log::LoggedEvent;
 use tallyproof_serving::blocking::run_blocking;
 use tallyproof_serving::deadlines::ledger_deadline;
 use tallyproof_serving::refusal::{Ground, Refusal};
-use tallyproof_sketch::Answer;
+use tallyproof_sketch::{Answer, QueryId};
 use tallyproof_tables::{self as tables, AUDIT, AuditEntry, EVENT_LOG};
 use utoipa::ToSchema;
 
@@ -94,9 +94,6 @@ async fn answers(
     start: Start,
     limit: usize,
 ) -> Result<Vec<Line>, Refusal> {
-    let cursor = |serial: u64, answer: &Bytes| {
-        Cursor::new(Stream::Answers, format!("{serial:016x}"), answer)
-    };
     let first = match &start {
         Start::Oldest => 0,
         Start::Newest => ledger.answers_from(0, 0).await?.saved_end.saturating_sub(1),
@@ -104,9 +101,13 @@ async fn answers(
             let serial = u64::from_str_radix(&after.position, 16).map_err(|_| gone())?;
             // If this answer has expired, it is enough that the next one has not.
             let found = ledger.answers_from(serial, 1).await?;
-            let is_ours = |(at, it): &(u64, _)| *at != serial || cursor(*at, it) == *after;
-            if serial >= found.kept.end || !found.answers.iter().all(is_ours) {
+            if serial >= found.kept.end {
                 return Err(gone());
+            }
+            if let Some((_, saved)) = found.answers.iter().find(|it| it.0 == serial) {
+                let Answered { id, .. } = sensitive::parse(saved)?;
+                let whole = (hidden.redact(saved)? == **saved).then_some(&saved[..]);
+                after.is_of_answer(serial, id, whole).then_some(()).ok_or_else(gone)?;
             }
             serial + 1
         }
@@ -117,8 +118,8 @@ async fn answers(
     }
     let line = move |(serial, saved): &(u64, Bytes)| {
         let answer: Box<RawValue> = sensitive::parse(&hidden.redact(saved)?)?;
-        let time = sensitive::parse::<Answered>(saved)?.answered_at;
-        let cursor = cursor(*serial, saved).to_string();
+        let Answered { id, answered_at: time } = sensitive::parse(saved)?;
+        let cursor = Cursor::of_answer(*serial, id).to_string();
         Ok(Line { cursor, time, content: Content::Answer(answer) })
     };
     run_blocking(move || page.answers.iter().map(line).collect()).await
@@ -126,6 +127,7 @@ async fn answers(
 
 #[derive(Deserialize)]
 struct Answered {
+    id: QueryId,
     answered_at: Timestamp,
 }
 

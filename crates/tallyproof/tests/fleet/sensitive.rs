@@ -121,3 +121,25 @@ fn an_answer_whose_groups_are_hidden_keeps_its_warnings() {
     let warnings = line["answer"]["warnings"].to_string();
     assert!(warnings.contains("failed on 1 of 2") && warnings.contains("sensitive"), "{line}");
 }
+
+#[test]
+fn a_streams_cursor_confirms_no_guess_at_a_group_that_its_line_leaves_out() {
+    let rig = Rig::start(3, 1, 1);
+    let reader = rig.client_for("reader", &["--role", "reader"]);
+    rig.run(&["sensitive", "mark", "patch"]);
+    let id = group(&rig.client, "patch").1["id"].as_str().unwrap().to_owned();
+    let saved = rig.client.get(&format!("/v1/queries/{id}")).unwrap().body;
+    let line: Value = reader.get("/v1/streams/answers?newest=true").unwrap().json().unwrap();
+    assert!(line["answer"]["id"] == id && line["answer"].get("groups").is_none(), "{line}");
+    let (position, hash) = line["cursor"].as_str().unwrap().rsplit_once('-').unwrap();
+    let [right, wrong] =
+        [&saved[..], b"guess"].map(|it| blake3::hash(it).to_hex()[..16].to_owned());
+    assert!(!hash.starts_with(&right));
+
+    // Those are cursors as 0.3.0 made them.
+    let statuses = |client: &Client| {
+        let after = |hash| client.get(&format!("/v1/streams/answers?after={position}-{hash}"));
+        [hash, &right, &wrong].map(|it| after(it).unwrap().status)
+    };
+    assert_eq!([statuses(&reader), statuses(&rig.client)], [[200; 3], [200, 200, 410]]);
+}

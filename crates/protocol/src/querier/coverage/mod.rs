@@ -85,6 +85,10 @@ pub struct Named {
     /// Which of a receipt's fingerprints is this query's.
     pub slot: usize,
     pub texts: Arc<HashMap<Fingerprint, HostValue>>,
+    /// What the texts take in the evidence.
+    pub text_bytes: usize,
+    /// About what it takes there to say which group each match is in.
+    pub member_bits: usize,
 }
 
 /// A query's two sketches, which share one rank key, and the witnesses that came for them.
@@ -162,6 +166,11 @@ impl Collected {
         self.asked.query.answer_id(self.caller)
     }
 
+    /// About what its groups will add to its evidence.
+    pub fn group_bytes(&self) -> usize {
+        self.asked.named.as_ref().map_or(0, |it| it.text_bytes + it.member_bits / 8)
+    }
+
     /// Whether so many receipts or witnesses are missing that the answer cannot be verified.
     pub(super) fn is_spoiled(&self, not_awaited: u32) -> bool {
         let (fleet, topology) = (self.receipts.counts(), &self.receipts.topology);
@@ -206,7 +215,7 @@ impl Collected {
         let [asked_at, answered_at] = self.asked.times.map(rfc_3339);
         let is_grouped = self.asked.options.group_by.is_some();
         let ruled_out = hosts.unknown().filter(|&it| is_grouped && !is_in_scope(it)).collect();
-        let groups = self.asked.named.as_ref().map(|Named { slot, texts }| {
+        let groups = self.asked.named.as_ref().map(|Named { slot, texts, .. }| {
             let fingerprint = |agent| receipts.fingerprint(agent, *slot).unwrap_or_default();
             Grouping::of_fingerprints(hosts.matched.iter().map(fingerprint), texts).to_saved()
         });

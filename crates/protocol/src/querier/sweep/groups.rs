@@ -28,7 +28,6 @@ pub struct Groups {
     positions: HashMap<Fingerprint, usize>,
     /// How many of `all` have had their turn.
     admitted: usize,
-    bytes: usize,
     /// Whether no receipt has come since the largest and the rarest were chosen.
     is_ranked: bool,
     pub(super) searches: Vec<Search>,
@@ -73,12 +72,11 @@ impl Groups {
         let known =
             [HostValue::failed(), HostValue::too_old()].map(|it| (it.fingerprint(&digest), it));
         Self {
-            named: Named { slot, texts: Arc::new(known.into()) },
+            named: Named { slot, texts: Arc::new(known.into()), text_bytes: 0, member_bits: 0 },
             digest,
             all,
             positions,
             admitted: 0,
-            bytes: 0,
             is_ranked: true,
             searches,
             decoys: 0,
@@ -98,6 +96,7 @@ impl Groups {
             let stage = if is_named { Stage::Named } else { Stage::Unsought };
             self.all.push(Group { hosts: 0, stage, holders: SmallVec::new(), asked: 0 });
         }
+        self.named.member_bits += self.all.len().ilog2() as usize;
         let group = &mut self.all[at];
         (group.hosts, self.is_ranked) = (group.hosts + 1, false);
         group.holders.extend((group.stage != Stage::Named).then_some(place));
@@ -110,7 +109,7 @@ impl Groups {
 
     /// Brings `searches` up to date. Returns the hosts that need no longer be asked.
     pub(super) fn review(&mut self, has_all_receipts: impl FnOnce() -> bool) -> Vec<Place> {
-        let (is_full, mut spared) = (self.bytes >= MAX_BYTES, Vec::new());
+        let (is_full, mut spared) = (self.named.text_bytes >= MAX_BYTES, Vec::new());
         self.searches.retain(|search| {
             let group = &mut self.all[search.group];
             if is_full && group.stage == Stage::Sought {
@@ -168,7 +167,8 @@ impl Groups {
         let fingerprint = value.fingerprint(&self.digest);
         let group = &mut self.all[*self.positions.get(&fingerprint)?];
         matches!(group.stage, Stage::Needed | Stage::Sought).then_some(())?;
-        (group.stage, self.bytes) = (Stage::Named, self.bytes + value.saved_bytes());
+        (group.stage, self.named.text_bytes) =
+            (Stage::Named, self.named.text_bytes + value.saved_bytes());
         Arc::make_mut(&mut self.named.texts).insert(fingerprint, value);
         group.holders.truncate(std::mem::take(&mut group.asked));
         Some(std::mem::take(&mut group.holders))

@@ -130,7 +130,7 @@ impl OpenQuery {
     /// The number in each caller's answer ID. An earlier sweeper's answer may differ, so its ID must too.
     pub fn callers(&self) -> impl Iterator<Item = u8> + use<> {
         let first = self.takeovers * MAX_CALLERS;
-        (first..=u8::MAX).take(self.request.callers.len())
+        (first..=first + (MAX_CALLERS - 1)).take(self.request.callers.len())
     }
 
     /// Once most of the fleet has been heard, a query waits only for the parts that could match.

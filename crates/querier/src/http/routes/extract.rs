@@ -5,11 +5,9 @@ use std::time::Instant;
 
 use axum::extract::{self, FromRequest, FromRequestParts, Request, State};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, Method, StatusCode, header};
+use axum::http::{HeaderMap, Method, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use bytes::Bytes;
-use futures_util::{StreamExt, stream};
 use serde::de::DeserializeOwned;
 use tallyproof_access::tokens::TokenStore;
 use tallyproof_access::trust::Grounds;
@@ -21,10 +19,11 @@ use tallyproof_serving::callers::{self, Limits};
 use tallyproof_serving::deadlines::ledger_deadline;
 use tallyproof_serving::freshness;
 pub use tallyproof_serving::names::check_name;
-use tallyproof_serving::refusal::{Ground, Refusal};
+use tallyproof_serving::refusal::Refusal;
 use tallyproof_tables::once;
 
 use super::replies::{await_registry, catch_up, is_read};
+use super::uploads;
 use crate::http::connections::{Connection, Owner};
 use crate::http::refused::Refused;
 use crate::http::shares::is_question;
@@ -36,9 +35,6 @@ const NEVER_BEHIND: [&str; 2] = ["/v1/queries/", "/v1/streams/"];
 
 /// These describe the querier itself. Operators and their alerts need them most when it is cut off.
 const NEED_NO_MAJORITY: [&str; 2] = ["/v1/status", "/metrics"];
-
-/// A longer body counts against its caller's share.
-const SMALL_BODY_BYTES: usize = 16 << 10;
 
 macro_rules! role {
     ($name:ident, $role:expr) => {
@@ -179,34 +175,12 @@ impl<S: Send + Sync> FromRequestParts<S> for Claimed {
     }
 }
 
-/// Reads enough of a body to tell whether it is large, since its length need not be declared.
-async fn within_share(request: Request) -> Result<Request, Refusal> {
-    let (parts, body) = request.into_parts();
-    let (mut rest, mut start, mut bytes) = (body.into_data_stream().fuse(), Vec::new(), 0);
-    while let Some(chunk) = rest.next().await {
-        let chunk = chunk.map_err(|error| Refusal::unavailable(error.to_string()))?;
-        bytes += chunk.len();
-        start.push(Ok(chunk));
-        if bytes > SMALL_BODY_BYTES {
-            callers::hold_large_body().await?;
-            break;
-        }
-    }
-    Ok(Request::from_parts(parts, axum::body::Body::from_stream(stream::iter(start).chain(rest))))
-}
-
 impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for Body<T> {
     type Rejection = Refused;
 
-    async fn from_request(request: Request, state: &S) -> Result<Self, Refused> {
+    async fn from_request(request: Request, _: &S) -> Result<Self, Refused> {
         let signature = request.extensions().get::<RequestSignature>().copied();
-        let request = within_share(request).await?;
-        let bytes =
-            Bytes::from_request(request, state).await.map_err(|error| match error.status() {
-                // It broke off on the way, so another attempt may succeed.
-                StatusCode::BAD_REQUEST => Refusal::unavailable(error.body_text()),
-                _ => Refusal::new(Ground::TooLarge, error.body_text()),
-            })?;
+        let bytes = uploads::read(request).await?;
         callers::resume().await?;
         if signature.is_some_and(|signature| !signature.covers(&bytes)) {
             return Err(Refusal::unauthorized("this is not the body that was signed").into());
@@ -251,6 +225,7 @@ impl<S: Send + Sync> FromRequestParts<S> for Path {
 mod tests {
     use std::time::Duration;
 
+    use tallyproof_serving::refusal::Ground;
     use tallyproof_serving::testing::{overspend, visit};
 
     use super::*;

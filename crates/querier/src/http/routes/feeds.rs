@@ -15,7 +15,6 @@ use tallyproof_serving::refusal::Refusal;
 use utoipa::ToSchema;
 
 use super::extract::{Admin, Analyst, Body};
-use super::uploads::Upload;
 use crate::http::refused::Refused;
 
 /// Leaves room for JSON's escapes.
@@ -36,11 +35,9 @@ pub struct FeedText {
     responses((status = 200, description = "Its hashes, and what else it holds.", body = Taken)))]
 pub async fn hashes(
     _: Admin,
-    room: Upload<MAX_BODY_BYTES>,
     Body(FeedText { text }): Body<FeedText>,
 ) -> Result<Json<Taken>, Refused> {
-    let taken =
-        run_alone(move || (Feed::read(text.as_bytes()).and_then(Feed::hashes), room).0).await;
+    let taken = run_alone(move || Feed::read(text.as_bytes()).and_then(Feed::hashes)).await;
     Ok(taken.map(Json).map_err(unreadable)?)
 }
 
@@ -74,7 +71,6 @@ pub struct FeedOfLists {
 pub async fn lists(
     State(ledger): State<Ledger>,
     _: Analyst,
-    room: Upload<MAX_BODY_BYTES>,
     Body(FeedOfLists { text, kind, column, doubtful, skip_damaged, name }): Body<FeedOfLists>,
 ) -> Result<Json<FeedLists>, Refused> {
     let mut earlier = Vec::new();
@@ -86,7 +82,7 @@ pub async fn lists(
     let reading =
         Reading { column, doubtful }.or(earlier.iter().find_map(|it| it.reading.as_ref()));
     let wanted = Wanted { kind, reading, skip_damaged };
-    let read = move || (FeedLists::read(text.as_bytes(), &wanted), room).0;
+    let read = move || FeedLists::read(text.as_bytes(), &wanted);
     let feed = run_alone(read).await.map_err(unreadable)?;
     if let Some(name) = name.filter(|_| feed.is_like_a_message) {
         let mut old = Vec::new();

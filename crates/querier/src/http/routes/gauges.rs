@@ -25,7 +25,7 @@ pub async fn render(app: &AppState, secret: &str) -> String {
     let gauge = |name: &str, help: &str, value: u64| {
         register(&gauges, Gauge::new(name, help)).set(value as f64);
     };
-    let ledger = app.ledger.saving_status();
+    let ledger = app.trust.correct(app.ledger.saving_status());
     gauge("ready", "1 if this querier can save answers.", ledger.ready.into());
     let gate = Gate::read(&app.ledger).ok();
     let help = "1 while a restore is unfinished, or nothing has ruled out a rollback.";
@@ -84,7 +84,7 @@ pub async fn render(app: &AppState, secret: &str) -> String {
     }
 
     gauge("ledger_disk_bytes", "The size of the data directory.", ledger.disk_bytes);
-    gauge("questions_in_flight", "Questions being collected.", app.admission.in_flight() as u64);
+    gauge("questions_in_flight", "Questions being collected.", app.admission.taken() as u64);
 
     let [tunnelled, room] = app.tunnels.hosts_and_room();
     gauge("tunnelled_hosts", "Hosts with no UDP that have a tunnel to here.", tunnelled as u64);

@@ -7,6 +7,7 @@ use axum::extract::State;
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
+use tallyproof_access::trust::Trust;
 use tallyproof_api::restore::Stage;
 use tallyproof_ledger::Ledger;
 use tallyproof_membership::registry::Fleet;
@@ -59,9 +60,10 @@ pub async fn status(
     State(config): State<Arc<QuerierConfig>>,
     State(fleet): State<Arc<Fleet>>,
     State(overlay): State<Arc<Overlay>>,
+    State(trust): State<Arc<Trust>>,
     _: Reader,
 ) -> Json<QuerierStatus> {
-    let (status, newest) = (ledger.saving_status(), fleet.newest());
+    let (status, newest) = (trust.correct(ledger.saving_status()), fleet.newest());
     let peers = &config.peers;
     let name = |id| (1..).zip(peers).find(|it| Some(it.0) == id).map(|it| it.1.name.clone());
     Json(QuerierStatus {
@@ -93,9 +95,12 @@ pub async fn healthz() -> &'static str {
 pub async fn readyz(
     State(ledger): State<Ledger>,
     State(fleet): State<Arc<Fleet>>,
+    State(trust): State<Arc<Trust>>,
     Query(Readiness { saving }): Query<Readiness>,
 ) -> Result<&'static str, Refused> {
-    match if saving == Some(false) { ledger.serving_status() } else { ledger.saving_status() } {
+    let status =
+        if saving == Some(false) { ledger.serving_status() } else { ledger.saving_status() };
+    match trust.correct(status) {
         status if status.ready && fleet.in_force().is_some() => {
             fleet.check_roll_call()?;
             if Mark::read(&ledger)?.is_some_and(|(mark, _)| mark.stage != Stage::Unconfirmed) {

@@ -26,7 +26,6 @@ use utoipa::IntoParams;
 
 use super::extract::{Analyst, Body, Path, Query, Reader, check_name};
 use super::questions::NamedQuestion;
-use super::uploads::Upload;
 use crate::http::refused::Refused;
 
 /// Holds 200,000 of the longest hashes.
@@ -84,7 +83,6 @@ pub async fn publish(
     State(ledger): State<Ledger>,
     Analyst(by): Analyst,
     Path(name): Path,
-    _room: Upload<MAX_BODY_BYTES>,
     Body(new): Body<NewList>,
 ) -> Result<(StatusCode, Json<ShownList>), Refused> {
     let only = |mut all: Vec<Publication>| all.remove(0).list;
@@ -103,7 +101,6 @@ pub async fn publish_family(
     State(ledger): State<Ledger>,
     Analyst(by): Analyst,
     Path(name): Path,
-    _room: Upload<MAX_FAMILY_BYTES>,
     Body(NewFamily { lists, adopt }): Body<NewFamily>,
 ) -> Result<(StatusCode, Json<PublishedFamily>), Refused> {
     let members = lists.iter().filter(|it| is_named_after(&name, &it.name, it.list.kind));

@@ -20,7 +20,7 @@ use tallyproof_api::explain::{self, Explanation};
 use tallyproof_api::token::Token;
 use tallyproof_asking::pipeline::{self, Pipeline};
 use tallyproof_asking::sweeper::Sweeper;
-use tallyproof_ledger::{HistoryFilter, Keyed, Ledger};
+use tallyproof_ledger::{HistoryFilter, Keyed, Ledger, PAGE_BYTES};
 use tallyproof_membership::registry::Fleet;
 use tallyproof_overlay::WatchId;
 use tallyproof_protocol::Prompt;
@@ -290,6 +290,7 @@ pub async fn history(
         status: given(search.status),
         before: search.before,
         limit: search.limit.unwrap_or_default(),
+        max_bytes: Some(PAGE_BYTES),
     };
     let page = ledger.history(filter).await?;
     let hidden = Hidden::from(&ledger, &token)?;

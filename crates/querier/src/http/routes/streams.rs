@@ -24,7 +24,7 @@ pub struct Position {
     /// Without `after`, start with the newest line, and not the oldest.
     #[serde(default)]
     newest: bool,
-    /// 100 if not given, and at most 1,000.
+    /// 100 if not given, and at most 1,000. A page of answers also ends at 8 MiB.
     limit: Option<usize>,
 }
 
