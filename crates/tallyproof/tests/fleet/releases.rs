@@ -2,9 +2,12 @@
 //!
 //! Never make an archive again: it stands for what users have on their disks.
 
+use std::collections::BTreeSet;
 use std::fs;
-use std::net::UdpSocket;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, UdpSocket};
 use std::process::Command;
+use std::sync::mpsc;
 use std::time::Duration;
 
 use serde_json::{Value, json};
@@ -16,6 +19,7 @@ use crate::rig::{Rig, eventually};
 const QUERIERS: [&str; 3] = ["q1", "q2", "q3"];
 /// These fields of the lists tell of the present, and not of what was stored.
 const PASSING: &[&str] = &[
+    "blind_spot",
     "checked_in_at",
     "covers",
     "current",
@@ -77,6 +81,16 @@ fn the_disks_of_fd6e1ac4_open_whole() {
 #[test]
 fn a_backup_of_fd6e1ac4_opens_whole() {
     assert_opens_whole("fd6e1ac4", Source::Backup);
+}
+
+#[test]
+fn the_disks_of_57f6bfec_open_whole() {
+    assert_opens_whole("57f6bfec", Source::Disks);
+}
+
+#[test]
+fn a_backup_of_57f6bfec_opens_whole() {
+    assert_opens_whole("57f6bfec", Source::Backup);
 }
 
 #[test]
@@ -150,10 +164,12 @@ fn assert_opens_whole(release: &str, source: Source) {
     let (_turn, mut rig) = open(release, matches!(source, Source::Backup).then_some("backup"));
     // These kept no late records, and their expiries ended a host's key.
     let is_early = ["5bb9bfa", "23f36eb5"].contains(&release);
+    let has_keepsakes = !is_early && release != "9816bd34";
+    let webhook = rig.path("hunts").exists().then(|| receive_calls(&rig));
     if let Source::Backup = source {
         // The relay is not running yet.
         rig.run(&["restore", "confirm"]);
-    } else if release == "fd6e1ac4" {
+    } else if has_keepsakes {
         crate::rollbacks::unlock(&rig);
     }
 
@@ -167,11 +183,14 @@ fn assert_opens_whole(release: &str, source: Source) {
     let mut stopped = vec!["r0", "h0", "h1"];
     // Queriers that know of a keepsake take no other token until its keeper shows that their disks
     // were not rolled back.
-    if release == "fd6e1ac4" && matches!(source, Source::Disks) {
+    if has_keepsakes && matches!(source, Source::Disks) {
         rig.launch(stopped.remove(0));
         eventually("the keeper has called", || rig.get("/v1/restore")["awaits_a_keeper"] == false);
     }
     assert_tokens_have_the_same_rights(&rig);
+    if let Some(calls) = webhook {
+        assert_hunts_are_the_same(&rig, &calls);
+    }
     let state = |host| rig.get(&format!("/v1/hosts/{host}"))["state"].take();
     assert_eq!(state("revoked"), "revoked");
     assert_ne!(rig.get("/v1/hosts/expired")["until"].is_null(), is_early);
@@ -268,6 +287,49 @@ fn assert_answers_are_the_same(rig: &Rig, is_early: bool) {
         let reply = rig.client.ask_at(0, r#"patch == "7.3""#, Some("kept")).unwrap();
         assert!(reply.status == 503 || reply.body == read(rig, "answers/keyed.json").as_bytes());
         reply.status == 200
+    });
+}
+
+/// The bodies of the calls to the webhook of the archive's hunt.
+fn receive_calls(rig: &Rig) -> mpsc::Receiver<Value> {
+    let listener = TcpListener::bind((read(rig, "address").trim(), 6460)).unwrap();
+    let (sender, calls) = mpsc::channel();
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            let mut call = BufReader::new(&stream);
+            call.by_ref().lines().map_while(Result::ok).find(String::is_empty);
+            let body = serde_json::Deserializer::from_reader(call).into_iter().flatten().next();
+            body.map(|it| sender.send(it));
+            stream.write_all(b"HTTP/1.1 204 No Content\r\nConnection: close\r\n\r\n").ok();
+        }
+    });
+    calls
+}
+
+fn assert_hunts_are_the_same(rig: &Rig, calls: &mpsc::Receiver<Value>) {
+    let lines = |text: &str| Value::from_iter(text.lines().map(|it| it.parse::<Value>().unwrap()));
+    for name in ["closed", "work", "open", "stopped"] {
+        let was: Value = read(rig, &format!("hunts/{name}.json")).parse().unwrap();
+        let now = rig.get(&format!("/v1/hunts/{name}"));
+        let terms = ["where", "select", "lists", "settle_s", "until_no", "started_at", "ends_at"];
+        let found = ["not_matched", "cleared", "ever_matched", "signed", "webhook"];
+        for field in terms.into_iter().chain(found) {
+            assert_eq!(now[field], was[field], "{field} of {name}");
+        }
+        assert!(holds(&now["progress"], &was["progress"]), "{now}");
+        // The archive's open hunts are 30 days old one day.
+        assert!(now["closed"] == was["closed"] || now["closed"]["because"] == "time_up", "{now}");
+        let rows = rig.run(&["hunt", "export", name, "--fleet", "today.json"]);
+        assert!(holds(&lines(&rows), &lines(&read(rig, &format!("hunts/{name}.rows")))), "{rows}");
+        fs::write(rig.path("rows.jsonl"), rows).unwrap();
+        rig.run(&["verify", "rows.jsonl", "--fleet", "today.json"]);
+    }
+    let mut told = BTreeSet::new();
+    eventually("the calls that were owed are made", || {
+        for call in calls.try_iter() {
+            told.extend(call["data"]["hosts"].as_array().unwrap().iter().map(Value::to_string));
+        }
+        told.len() == 3
     });
 }
 
