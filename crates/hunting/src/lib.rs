@@ -5,6 +5,7 @@
 
 mod asking;
 pub mod calls;
+mod calls_end;
 pub mod lead;
 pub mod matched;
 pub mod report;

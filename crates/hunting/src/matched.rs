@@ -8,8 +8,9 @@ use serde::{Deserialize, Serialize};
 use tallyproof_api::figures::number;
 use tallyproof_api::hunts::WaitFor;
 use tallyproof_hunts::Batch;
-use tallyproof_ledger::{Change, Ledger};
+use tallyproof_ledger::{Change, Ledger, Revision, Scan};
 use tallyproof_monitors::event_log;
+use tallyproof_monitors::sender::{CallId, Message};
 use tallyproof_registry::{AgentId, Registry};
 use tallyproof_serving::refusal::Refusal;
 use tallyproof_tables as tables;
@@ -77,7 +78,23 @@ impl HuntEvent {
             NewMatches { hunt: name.clone(), expression, count, new_matches, hosts, text, url };
         let payload =
             HuntPayload { kind: "hunt.matched".into(), timestamp: time(batch.at_s), data };
-        Ok(Self { id: format!("msg_{}{earlier:016x}", hunt.id()), payload })
+        let id = CallId::of("matched", &(hunt.id().to_string(), &payload)).into();
+        Ok(Self { id, payload })
+    }
+
+    /// As the change that `saved` its batch logged it, if that row is left. Up to 0.3.0 its ID was made in
+    /// another way.
+    pub(super) fn or_as_logged(self, ledger: &Ledger, saved: Revision) -> Result<Self, Refusal> {
+        let NewMatches { hunt, count, .. } = &self.payload.data;
+        let rows = ledger.scan(tables::HUNT_MATCH_LOG, Scan::appended_by(saved))?;
+        let is_it = |it: &Self| (&it.payload.data.hunt, &it.payload.data.count) == (hunt, count);
+        Ok(rows.iter().flat_map(tables::decode).find(is_it).unwrap_or(self))
+    }
+
+    pub(super) fn message(&self) -> Message<'_, HuntPayload> {
+        let NewMatches { text, expression, url, .. } = &self.payload.data;
+        let id = CallId::saved(self.id.clone());
+        Message { id, payload: &self.payload, text, expression, url }
     }
 }
 

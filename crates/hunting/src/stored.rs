@@ -11,6 +11,8 @@ use tallyproof_serving::deadlines::ledger_deadline;
 use tallyproof_serving::refusal::Refusal;
 use tallyproof_tables as tables;
 
+use super::calls_end;
+
 const DELETED_AT_ONCE: usize = 64;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -108,6 +110,8 @@ impl Definition {
         self.closed = Some(Closing { because, at: time(now_s(ledger)), by: by.map(Into::into) });
         let change = by.map_or_else(Change::new, |by| tables::audited(by, "hunt.stop", &self.name));
         let change = lists::release(ledger, change, &self.id().to_string(), &self.terms.lists)?;
+        let closed = self.webhook.as_ref().and(self.closed.as_ref());
+        let change = calls_end::note_stop(ledger, change, self.id(), closed)?;
         tables::once::commit(ledger, self.write(change)).await
     }
 }
@@ -126,7 +130,10 @@ pub fn read_batch(ledger: &Ledger, hunt: HuntId, number: usize) -> Result<Batch,
 pub async fn clear_away(ledger: &Ledger, id: &str) -> Result<(), Refusal> {
     let scan = Scan { prefix: id.into(), limit: DELETED_AT_ONCE, ..Scan::default() };
     let change = match &ledger.scan(tables::HUNT_BATCHES, scan)?[..] {
-        [] => Change::new().delete(tables::HUNT_WEBHOOKS, id).delete(tables::EXPIRED_HUNTS, id),
+        [] => Change::new()
+            .delete(tables::HUNT_WEBHOOKS, id)
+            .delete(tables::HUNT_CALLS_END, id)
+            .delete(tables::EXPIRED_HUNTS, id),
         rows => rows
             .iter()
             .fold(Change::new(), |change, row| change.delete(tables::HUNT_BATCHES, &row.key)),

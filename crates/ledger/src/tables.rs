@@ -56,6 +56,13 @@ pub struct Scan {
     pub limit: usize,
 }
 
+impl Scan {
+    /// The rows that the change of this revision appended.
+    pub fn appended_by(revision: Revision) -> Self {
+        Self { prefix: format!("{revision:016x}"), ..Self::default() }
+    }
+}
+
 /// Writes that all happen if every expectation holds, and otherwise not at all.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Change {

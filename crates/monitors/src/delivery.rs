@@ -1,32 +1,31 @@
 //! The leader calls each monitor's webhook about its events, in order, until they are accepted.
 //!
 //! An event leaves the outbox only after its call. If the leader dies in between, the next leader
-//! repeats the call under the same ID. Each monitor has a task of its own, so a dead webhook holds
-//! up no other.
+//! repeats the call under the same ID. Each monitor has a task of its own, so one that waits for
+//! a dead webhook holds up no other.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use jiff::{SignedDuration, Timestamp};
-use tallyproof_api::monitor::{Delivery, DeliveryState, Event, EventData};
+use jiff::Timestamp;
+use tallyproof_api::monitor::{Delivery, DeliveryState, Event};
 use tallyproof_ledger::{Change, Ledger, Revision, Scan};
 use tallyproof_membership::registry::Fleet;
-use tallyproof_membership::restore::gate::Gate;
-use tallyproof_serving::deadlines::ledger_deadline;
 use tallyproof_serving::refusal::Refusal;
 use tallyproof_serving::supervisor::Supervisor;
 use tallyproof_tables as tables;
 use tokio::time::{sleep, timeout};
 
-use super::stored::{DEFINITIONS, EVENTS, OUTBOX, read, rows_of};
+use super::sender::{CallId, Grounds, Owner, TIMEOUT};
+use super::stored::{DEFINITIONS, EVENTS, OUTBOX, OWED_FOR, rows_of};
 use super::webhook::{self, Webhooks};
 
 /// The wait after a failed call starts at `FIRST_RETRY`, and doubles up to `SLOWEST_RETRY`.
 const FIRST_RETRY: Duration = Duration::from_secs(1);
 const SLOWEST_RETRY: Duration = Duration::from_secs(300);
-const GIVE_UP_AFTER: SignedDuration = SignedDuration::from_hours(24);
 /// A day's worth. An event's age also counts the time for which no querier ran, and any clock's error.
 const LEAST_ATTEMPTS: u32 = 320;
+const ROWS_AT_ONCE: usize = 256;
 
 pub(super) enum Attempt {
     NothingToSend,
@@ -43,12 +42,25 @@ pub async fn run(ledger: Ledger, fleet: Arc<Fleet>, webhooks: Arc<Webhooks>) {
     loop {
         outbox.mark_unchanged();
         if ledger.is_leader() {
-            for row in ledger.scan(OUTBOX, Scan::default()).unwrap_or_default() {
-                let name = row.key.split('/').next().unwrap_or_default();
-                tasks.spawn_once(name, || drain(ledger.clone(), webhooks.clone(), name.into()));
+            for name in debtors(&ledger) {
+                tasks.spawn_once(&name, || drain(ledger.clone(), webhooks.clone(), name.clone()));
             }
         }
         timeout(FIRST_RETRY, outbox.changed()).await.ok();
+    }
+}
+
+/// The monitors that owe a call. One may owe a day's events, which are skipped.
+fn debtors(ledger: &Ledger) -> Vec<String> {
+    let mut names = Vec::<String>::new();
+    loop {
+        let after = names.last().map(|it| format!("{it}/~"));
+        let rows = ledger.scan(OUTBOX, Scan { after, limit: ROWS_AT_ONCE, ..Scan::default() });
+        let Some(rows) = rows.ok().filter(|it| !it.is_empty()) else {
+            names.dedup();
+            return names;
+        };
+        names.extend(rows.iter().map(|it| it.key.split('/').next().unwrap_or_default().into()));
     }
 }
 
@@ -59,9 +71,8 @@ async fn drain(ledger: Ledger, webhooks: Arc<Webhooks>, name: String) {
             Ok(Attempt::NothingToSend) => return,
             Ok(Attempt::Settled) => wait = FIRST_RETRY,
             Ok(Attempt::Failed(revision)) => {
-                let jittered = wait
-                    .mul_f64(rand::random_range(0.8..1.2))
-                    .min(SLOWEST_RETRY - webhook::TIMEOUT);
+                let jittered =
+                    wait.mul_f64(rand::random_range(0.8..1.2)).min(SLOWEST_RETRY - TIMEOUT);
                 wait = match timeout(jittered, edited(&ledger, &name, revision)).await {
                     Ok(()) => FIRST_RETRY,
                     Err(_) => SLOWEST_RETRY.min(wait * 2),
@@ -81,34 +92,31 @@ pub(super) async fn attempt(
     webhooks: &Webhooks,
     name: &str,
 ) -> Result<Attempt, Refusal> {
-    // Sync first, so that a leader that was paused does not send an event that its successor has
-    // already delivered.
-    ledger.sync(ledger_deadline()).await?;
-    // The webhook may have been removed since a backup or a snapshot.
-    Gate::read(ledger)?.admit(None)?;
-    let Some(oldest) = ledger.scan(OUTBOX, Scan { limit: 1, ..rows_of(name) })?.pop() else {
+    let oldest = || ledger.scan(OUTBOX, Scan { limit: 1, ..rows_of(name) }).map(|mut it| it.pop());
+    if oldest()?.is_none() {
         return Ok(Attempt::NothingToSend);
-    };
-    let (Some(row), Some(monitor)) = (ledger.get(EVENTS, &oldest.key)?, read(ledger, name)?) else {
+    }
+    let turn = webhooks.sender.turn(ledger, Owner::Monitor(name), Grounds::Majority).await?;
+    // It is read again, so that a leader that was paused does not repeat what its successor has delivered.
+    let owed = oldest()?.filter(|_| ledger.is_leader());
+    let Some(row) = owed.map(|it| ledger.get(EVENTS, &it.key)).transpose()?.flatten() else {
         return Ok(Attempt::NothingToSend);
     };
     let mut event: Event = tables::decode(&row)?;
-    let EventData { hosts, new_hosts, .. } = &event.payload.data;
-    if !(hosts.is_empty() && new_hosts.is_empty() || Gate::read(ledger)?.trusts_tokens()) {
-        return Err(Refusal::unavailable("the ledger may have lost the removal of this webhook"));
-    }
-    let webhook = monitor.definition.webhook.as_ref();
-    let error = match webhook {
-        Some(to) => webhooks.call(to, &event.id, &event.payload, webhook::TIMEOUT).await,
+    let called = turn.as_ref().map(|it| it.revision);
+    let error = match turn {
+        Some(turn) => {
+            turn.send(webhook::message(CallId::saved(event.id.clone()), &event.payload)).await
+        }
         None => Err("the webhook was removed".into()),
     }
     .err();
     let age = Timestamp::now().duration_since(event.payload.timestamp);
-    let attempts = event.delivery.map_or(0, |it| it.attempts) + u32::from(webhook.is_some());
-    let goes_on = age < GIVE_UP_AFTER || attempts < LEAST_ATTEMPTS;
+    let attempts = event.delivery.map_or(0, |it| it.attempts) + u32::from(called.is_some());
+    let goes_on = age < OWED_FOR || attempts < LEAST_ATTEMPTS;
     let state = match error {
         None => DeliveryState::Delivered,
-        Some(_) if webhook.is_some() && goes_on => DeliveryState::Pending,
+        Some(_) if called.is_some() && goes_on => DeliveryState::Pending,
         Some(_) => DeliveryState::Failed,
     };
     if let Some(error) = &error {
@@ -120,16 +128,13 @@ pub(super) async fn attempt(
     change = change.put(EVENTS, &row.key, tables::encode(&event));
     if state == DeliveryState::Delivered {
         // If the webhook has moved during the call, the new one has yet to be told.
-        change = change.expect(DEFINITIONS, name, Some(monitor.revision));
+        change = change.expect(DEFINITIONS, name, called);
     }
     if state != DeliveryState::Pending {
         change = change.delete(OUTBOX, &row.key);
     }
     tables::commit(ledger, change, "another querier has dealt with the event").await?;
-    Ok(match state {
-        DeliveryState::Pending => Attempt::Failed(monitor.revision),
-        _ => Attempt::Settled,
-    })
+    Ok(called.filter(|_| state == DeliveryState::Pending).map_or(Attempt::Settled, Attempt::Failed))
 }
 
 /// Resolves once the monitor is no longer at `revision`, so that a corrected URL is tried at once.

@@ -125,9 +125,8 @@ impl Outcome<'_> {
         }
         about.standing = Some((state.alarm(), sight::standing(definition.rule(), &state, false).0));
         for &kind in &events {
-            // The ID is random and not the event's number, which would be reused after a restore.
-            let id = webhook::new_id();
             let payload = webhooks.payload(definition, kind, Some(&check), &about);
+            let id = String::from(webhook::new_id("event", &payload));
             let logged = LoggedEvent { id: id.clone(), payload: payload.clone() };
             change = event_log::append(ledger, change, &logged)?;
             let delivery = definition.webhook.as_ref().map(|_| Delivery::default());

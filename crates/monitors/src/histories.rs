@@ -1,6 +1,8 @@
 //! Monitors through long histories on a clock of the test's own. Each check is read from a real ledger
 //! and saved to it, with nothing kept in between, as if every one had a new leader.
 
+mod calls;
+
 use std::sync::Arc;
 
 use jiff::{SignedDuration, Timestamp};

@@ -12,10 +12,12 @@ use jiff::Timestamp;
 use tallyproof_api::monitor::{Check, EventType, Health};
 use tallyproof_ledger::{Change, Ledger};
 use tallyproof_serving::deadlines::ledger_deadline;
+use tallyproof_serving::refusal::Refusal;
 use tallyproof_serving::supervisor::Supervisor;
 use tallyproof_tables as tables;
 use tokio::time::sleep;
 
+use super::sender::{CallId, Grounds, Owner};
 use super::state::{self, State};
 use super::stored::{STATES, Stored, read, read_all};
 use super::webhook::{self, Webhooks};
@@ -72,7 +74,7 @@ struct Reporter {
 }
 
 pub async fn run(ledger: Ledger, webhooks: Arc<Webhooks>, last_copy: LastCopy) {
-    let may_call_for = Duration::from_secs(webhooks.config().trust_cut_off_s.into());
+    let may_call_for = Duration::from_secs(webhooks.sender.config().trust_cut_off_s.into());
     let reporter = Arc::new(Reporter { ledger, webhooks, may_call_for });
     let mut last_copy = Some(last_copy);
     let tasks = Supervisor::default();
@@ -112,15 +114,17 @@ impl Reporter {
         let reason = format!(
             "{} is in touch with too few other queriers, so checks have stopped unless those are \
              carrying on without it",
-            self.webhooks.config().name
+            self.webhooks.sender.config().name
         );
         let stopped = state::refused(Timestamp::now(), reason);
-        let id = event_id(&monitor, "stopped");
-        while in_touch_at.elapsed() < self.may_call_for
-            && !self.ledger.status().ready
-            && !self.tell(&monitor, &id, EventType::Stopped, &stopped).await
-        {
-            sleep(RETRY_EVERY).await;
+        let (id, grounds) = (event_id(&monitor, "stopped"), Grounds::CutOffSince(in_touch_at));
+        let goes_on = || in_touch_at.elapsed() < self.may_call_for && !self.ledger.status().ready;
+        let check = |_: &Stored| goes_on().then(|| stopped.clone());
+        while goes_on() {
+            match self.tell(&monitor, (id.clone(), EventType::Stopped), grounds, check).await {
+                Ok(true) => break,
+                _ => sleep(RETRY_EVERY).await,
+            }
         }
         // Even a call that seems to fail may have been taken.
         self.report_end(monitor).await;
@@ -137,7 +141,7 @@ impl Reporter {
                 Ok(_) => break,
                 Err(_) => continue,
             };
-            let State { checks, told, last_check, .. } = &monitor.state;
+            let State { checks, told, .. } = &monitor.state;
             if checks == checks_when_back.get_or_insert(*checks) {
                 self.ask_for_check(&monitor).await;
                 continue;
@@ -145,12 +149,17 @@ impl Reporter {
                 // Its ordinary events will report when it is verified again.
                 break;
             }
-            let Some(check) = last_check.as_ref().filter(|it| it.health() == Health::Verified)
-            else {
-                continue;
+            let verified = |it: &Stored| {
+                it.state.last_check.clone().filter(|it| it.health() == Health::Verified)
             };
-            if self.tell(&monitor, &event_id(&before, "resumed"), EventType::Resumed, check).await {
-                break;
+            if verified(&monitor).is_none() {
+                continue;
+            }
+            let event = (event_id(&before, "resumed"), EventType::Resumed);
+            match self.tell(&before, event, Grounds::Majority, verified).await {
+                Ok(true) => break,
+                Ok(false) => {}
+                Err(_) => continue,
             }
             tries += 1;
             sleep(RETRY_EVERY).await;
@@ -166,18 +175,27 @@ impl Reporter {
         }
     }
 
-    /// Calls the webhook once. Returns false if the call should be retried.
-    async fn tell(&self, monitor: &Stored, id: &str, kind: EventType, check: &Check) -> bool {
-        let Some(to) = &monitor.definition.webhook else { return true };
-        let payload =
-            self.webhooks.payload(&monitor.definition, kind, Some(check), &<_>::default());
-        self.webhooks.call(to, id, &payload, webhook::TIMEOUT).await.is_ok()
+    /// Calls the webhook once, if `check` has one to report by then. Returns false if it should be retried.
+    async fn tell(
+        &self,
+        Stored { definition: before, .. }: &Stored,
+        (id, kind): (CallId, EventType),
+        grounds: Grounds,
+        check: impl Fn(&Stored) -> Option<Check>,
+    ) -> Result<bool, Refusal> {
+        let Self { ledger, webhooks, .. } = self;
+        let turn = webhooks.sender.turn(ledger, Owner::Monitor(&before.name), grounds).await?;
+        let monitor = read(ledger, &before.name)?.filter(|it| it.definition.id == before.id);
+        let (Some(turn), Some(monitor)) = (turn, monitor) else { return Ok(true) };
+        let Some(check) = check(&monitor) else { return Ok(false) };
+        let payload = webhooks.payload(&monitor.definition, kind, Some(&check), &<_>::default());
+        Ok(turn.send(webhook::message(id, &payload)).await.is_ok())
     }
 }
 
 /// The same at every querier whose copy ends at the same check.
-fn event_id(Stored { definition, state, .. }: &Stored, word: &str) -> String {
-    format!("msg_{}_{}_{word}", definition.id, state.checks)
+fn event_id(Stored { definition, state, .. }: &Stored, kind: &str) -> CallId {
+    CallId::of(kind, &(&definition.id, state.checks, state.last_check.as_ref().map(|it| it.at)))
 }
 
 #[cfg(test)]
@@ -203,6 +221,16 @@ mod tests {
             state_revision: None,
             open_alarm: Default::default(),
         }
+    }
+
+    #[test]
+    fn an_outage_after_a_restore_has_its_own_id_although_as_many_checks_are_counted() {
+        let (before, mut after) = (monitor(2), monitor(2));
+        after.definition = before.definition.clone();
+        let id = |monitor: &Stored| String::from(event_id(monitor, "stopped"));
+        assert_eq!(id(&before), id(&after));
+        after.state.last_check.as_mut().unwrap().at = Timestamp::now();
+        assert_ne!(id(&before), id(&after));
     }
 
     #[test]

@@ -103,7 +103,7 @@ impl Progress {
 
 impl Schedule {
     pub fn new(standing: Arc<Standing>, pipeline: Arc<Pipeline>, webhooks: Arc<Webhooks>) -> Self {
-        let config = webhooks.config();
+        let config = webhooks.sender.config();
         let (ledger, fleet) = (standing.ledger.clone(), standing.fleet.clone());
         let (names, progress) = (FactNames { ledger: ledger.clone(), config }, Mutex::default());
         let heard = Heard::default();

@@ -22,8 +22,9 @@ use super::state::{State, Told};
 /// The checks kept for each monitor. At one check a minute that is a day.
 pub const KEPT_CHECKS: u64 = 1440;
 const KEPT_EVENTS: u64 = 100;
-/// How far back events are kept if the webhook has yet to accept them.
+/// An event that the webhook has yet to accept is kept for `OWED_FOR`, and then while it is among this many.
 const KEPT_PENDING: u64 = 1440;
+pub const OWED_FOR: SignedDuration = SignedDuration::from_hours(24);
 /// How many of the oldest events each new one looks at.
 const PRUNED_TOGETHER: usize = 8;
 
@@ -92,10 +93,16 @@ pub fn prune_events(
     name: &str,
     state: &State,
 ) -> Result<Change, Refusal> {
-    for Row { key, .. } in ledger.scan(EVENTS, Scan { limit: PRUNED_TOGETHER, ..rows_of(name) })? {
-        let kept = if ledger.get(OUTBOX, &key)?.is_some() { KEPT_PENDING } else { KEPT_EVENTS };
-        if is_spent(&key, name, state, kept) {
-            change = change.delete(EVENTS, &key).delete(OUTBOX, &key);
+    for row in ledger.scan(EVENTS, Scan { limit: PRUNED_TOGETHER, ..rows_of(name) })? {
+        let is_old = |it: Event| Timestamp::now().duration_since(it.payload.timestamp) >= OWED_FOR;
+        let goes = match ledger.get(OUTBOX, &row.key)? {
+            None => is_spent(&row.key, name, state, KEPT_EVENTS),
+            Some(_) => {
+                is_spent(&row.key, name, state, KEPT_PENDING) && is_old(tables::decode(&row)?)
+            }
+        };
+        if goes {
+            change = change.delete(EVENTS, &row.key).delete(OUTBOX, &row.key);
         }
     }
     Ok(change)

@@ -1,25 +1,19 @@
-//! One call to a webhook, signed as <https://www.standardwebhooks.com> describes.
+//! What a monitor's calls to its webhook say.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::anyhow;
 use jiff::Timestamp;
-use standardwebhooks::{HEADER_WEBHOOK_ID, HEADER_WEBHOOK_SIGNATURE, HEADER_WEBHOOK_TIMESTAMP};
-use tallyproof_api::monitor::{AlarmState, Check, EventData, EventType, Format, Health, Payload};
+use tallyproof_api::monitor::{AlarmState, Check, EventData, EventType, Health, Payload};
 use tallyproof_ledger::Ledger;
-use tallyproof_serving::blocking::run_blocking;
 use tallyproof_serving::metrics::Metrics;
 use tallyproof_serving::outbound::Outbound;
 use tallyproof_serving::refusal::{Ground, Refusal};
 use tallyproof_tables as tables;
-use ureq::http::Request;
 
-use super::destination::{Webhook, check_headers};
+use super::sender::{CallId, Grounds, Message, Owner, Sender};
 use super::stored::{Definition, find};
 
-/// The shortest timeout that the standard advises.
-pub const TIMEOUT: Duration = Duration::from_secs(15);
 /// An admin is waiting for the outcome, which is due within 5 s.
 const TEST_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -41,71 +35,30 @@ pub struct Particulars {
 }
 
 pub struct Webhooks {
-    outbound: Outbound,
-    metrics: Arc<Metrics>,
+    pub sender: Sender,
     pub console_url: String,
 }
 
 impl Webhooks {
     pub fn new(outbound: Outbound, metrics: Arc<Metrics>, console_url: String) -> Self {
-        Self { outbound, metrics, console_url }
-    }
-
-    pub(super) fn config(&self) -> Arc<tallyproof_serving::config::QuerierConfig> {
-        self.outbound.1.clone()
+        Self { sender: Sender::new(outbound, metrics), console_url }
     }
 
     /// Calls a monitor's webhook once, now.
     pub async fn test(&self, ledger: &Ledger, by: &str, name: &str) -> Result<(), Refusal> {
         let monitor = find(ledger, name).await?;
-        let Some(webhook) = &monitor.definition.webhook else {
-            return Err(Refusal::conflict(format!("the monitor {name} has no webhook")));
-        };
         let check = monitor.state.last_check.as_ref();
         let payload = self.payload(&monitor.definition, EventType::Test, check, &<_>::default());
-        tracing::info!(monitor = name, by, "testing a webhook");
-        let outcome = self.call(webhook, &new_id(), &payload, TEST_TIMEOUT).await;
-        outcome.map_err(|error| Refusal::new(Ground::FailedElsewhere, error))
-    }
-
-    /// Any reader may see the error, so it holds neither the URL nor anything that the receiver sent.
-    pub(super) async fn call(
-        &self,
-        webhook: &Webhook,
-        id: &str,
-        payload: &Payload,
-        timeout: Duration,
-    ) -> Result<(), String> {
-        let EventData { text, expression, url, .. } = &payload.data;
-        let body = match webhook.format {
-            Format::Json => tables::encode(payload),
-            Format::Slack => slack(text, expression, url),
+        let failed = |error| Refusal::new(Ground::FailedElsewhere, error);
+        let call = async {
+            let turn = self.sender.turn(ledger, Owner::Monitor(name), Grounds::Majority).await?;
+            let no_webhook = || Refusal::conflict(format!("the monitor {name} has no webhook"));
+            let turn = turn.ok_or_else(no_webhook)?;
+            tracing::info!(monitor = name, by, "testing a webhook");
+            turn.send(message(new_id("test", &payload), &payload)).await.map_err(failed)
         };
-        self.post(webhook, id, body, timeout).await
-    }
-
-    /// Like [`Self::call`], with any JSON.
-    pub async fn post(
-        &self,
-        webhook: &Webhook,
-        id: &str,
-        body: Vec<u8>,
-        timeout: Duration,
-    ) -> Result<(), String> {
-        let outcome = match signed(webhook, id, body) {
-            Ok(request) => {
-                let outbound = self.outbound.clone();
-                run_blocking(move || outbound.send(request, timeout).map(|reply| reply.status()))
-                    .await
-            }
-            Err(error) => Err(format!("cannot be called ({error})")),
-        };
-        let outcome = outcome.and_then(|status| match status.is_success() {
-            true => Ok(()),
-            false => Err(format!("replied with HTTP status {}", status.as_u16())),
-        });
-        self.metrics.called_webhook(outcome.is_ok());
-        outcome.map_err(|problem| format!("the webhook {problem}"))
+        let silent = format!("the webhook did not reply within {} s", TEST_TIMEOUT.as_secs());
+        tokio::time::timeout(TEST_TIMEOUT, call).await.map_err(|_| failed(silent))?
     }
 
     pub(super) fn payload(
@@ -198,29 +151,12 @@ impl Webhooks {
     }
 }
 
-pub fn new_id() -> String {
-    format!("msg_{}", hex::encode(rand::random::<[u8; 16]>()))
+/// For an event that only this querier makes, and makes now. A payload's own time is in whole seconds.
+pub(super) fn new_id(kind: &str, payload: &Payload) -> CallId {
+    CallId::of(kind, &(payload, Timestamp::now()))
 }
 
-fn signed(webhook: &Webhook, id: &str, body: Vec<u8>) -> anyhow::Result<Request<Vec<u8>>> {
-    let now = Timestamp::now().as_second();
-    let signature = standardwebhooks::Webhook::new(&webhook.secret)?.sign(id, now, &body)?;
-    let mut request = Request::post(&webhook.url)
-        .header("content-type", "application/json")
-        .header(HEADER_WEBHOOK_ID, id)
-        .header(HEADER_WEBHOOK_TIMESTAMP, now)
-        .header(HEADER_WEBHOOK_SIGNATURE, signature)
-        .body(body)?;
-    let extra = check_headers(&webhook.headers).map_err(|_| anyhow!("a header is not valid"))?;
-    request.headers_mut().extend(extra);
-    Ok(request)
-}
-
-/// Formats an event for Slack. The text is escaped, since it can hold a host's name, which must not
-/// become a link or a mention.
-pub fn slack(text: &str, expression: &str, url: &str) -> Vec<u8> {
-    let escape = |text: &str| text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;");
-    let [text, expression] = [text, expression].map(escape);
-    let text = format!("{text}.\n`{expression}`\n<{url}|Open in Tallyproof>");
-    tables::encode(&serde_json::json!({ "text": text }))
+pub(super) fn message(id: CallId, payload: &Payload) -> Message<'_, Payload> {
+    let EventData { text, expression, url, .. } = &payload.data;
+    Message { id, payload, text, expression, url }
 }

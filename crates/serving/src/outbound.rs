@@ -4,36 +4,46 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result};
 use rustls::AlertDescription::{HandshakeFailure, ProtocolVersion};
 use rustls::CertificateError::UnknownIssuer;
 use rustls::Error::{AlertReceived, InvalidCertificate};
 use tallyproof_api::client::https_agent;
+use tallyproof_api::client::proxy::FromEnvironment;
 use ureq::http::{Request, Response};
 use ureq::{Body, Error, Proxy, ProxyProtocol};
 
 use crate::config::QuerierConfig;
 
-/// Where `ureq` looks for a proxy, in its order. It passes over one that it cannot use.
-const PROXY_VARIABLES: [&str; 6] =
-    ["ALL_PROXY", "all_proxy", "HTTPS_PROXY", "https_proxy", "HTTP_PROXY", "http_proxy"];
-
 const TLS_NEEDS: &str = "it must accept TLS 1.2 or 1.3, with AES-GCM or ChaCha20, and with X25519, \
     P-256 or P-384";
 
-/// It uses the proxy in `HTTPS_PROXY`, if any, and follows no redirect.
+/// It uses the proxy in `HTTPS_PROXY`, if any, and follows no redirect. That proxy limits where admins can
+/// make a querier POST, so only `NO_PROXY` exempts a host, even on loopback.
 #[derive(Clone)]
-pub struct Outbound(ureq::Agent, pub Arc<QuerierConfig>);
+pub struct Outbound {
+    http: ureq::Agent,
+    proxy: Option<(Proxy, FromEnvironment)>,
+    config: Arc<QuerierConfig>,
+}
 
 impl Outbound {
     pub fn new(config: &QuerierConfig) -> Result<Self> {
-        check_proxy()?;
+        let proxy = FromEnvironment::read().map(|it| usable(&it.url).map(|proxy| (proxy, it)));
         let http = https_agent(config.outbound_ca_cert.as_deref())?
             // Calls are rare, so an idle connection would often be dead by the next one.
             .max_idle_connections(0)
             .user_agent(concat!("tallyproof/", env!("CARGO_PKG_VERSION")))
             .build();
-        Ok(Self(http.new_agent(), config.clone().into()))
+        Ok(Self {
+            http: http.new_agent(),
+            proxy: proxy.transpose()?,
+            config: config.clone().into(),
+        })
+    }
+
+    pub fn config(&self) -> Arc<QuerierConfig> {
+        self.config.clone()
     }
 
     /// Blocks for up to `timeout`, which also covers reading the body. An error is a phrase such as
@@ -43,8 +53,9 @@ impl Outbound {
         request: Request<Vec<u8>>,
         timeout: Duration,
     ) -> Result<Response<Body>, String> {
-        let request = self.0.configure_request(request).timeout_global(Some(timeout)).build();
-        self.0.run(request).map_err(|error| match error {
+        let proxy = self.proxy.as_ref().filter(|it| !it.1.exempts(request.uri()));
+        let request = self.http.configure_request(request).proxy(proxy.map(|it| it.0.clone()));
+        self.http.run(request.timeout_global(Some(timeout)).build()).map_err(|error| match error {
             Error::Timeout(_) => format!("did not reply within {:.0} s", timeout.as_secs_f64()),
             Error::Io(error) if error.kind() == ErrorKind::ConnectionRefused => {
                 "refused the connection".into()
@@ -71,18 +82,13 @@ fn tls_error(error: &Error) -> Option<&rustls::Error> {
     }
 }
 
-/// A proxy limits where admins can make a querier POST, so no call may go round it.
-fn check_proxy() -> Result<()> {
-    let given = |name| Some((name, std::env::var_os(name).filter(|it| !it.is_empty())?));
-    let Some((name, value)) = PROXY_VARIABLES.into_iter().find_map(given) else { return Ok(()) };
-    let protocol = value.to_str().and_then(|it| Proxy::new(it).ok()).map(|it| it.protocol());
-    // The value may hold a password, so it is not quoted.
-    ensure!(
-        matches!(protocol, Some(ProxyProtocol::Http | ProxyProtocol::Https)),
-        "cannot use the proxy in {name}: give an http or https URL, with any user and password \
-         percent-encoded"
-    );
-    Ok(())
+/// The URL may hold a password, so no error quotes it.
+fn usable(url: &str) -> Result<Proxy> {
+    let is_http = |it: &Proxy| matches!(it.protocol(), ProxyProtocol::Http | ProxyProtocol::Https);
+    Proxy::new(url).ok().filter(is_http).context(
+        "cannot use the proxy in HTTPS_PROXY: give an http or https URL, with any user and password \
+         percent-encoded",
+    )
 }
 
 #[cfg(test)]

@@ -163,6 +163,8 @@ tables! {
     HUNT_BATCHES = "hunt-batches", Lost, Dropped;
     /// How far its webhook has got, by its ID.
     HUNT_WEBHOOKS = "hunt-webhooks", Lost, Dropped;
+    /// By its ID, if an admin has ended its calls. See [`tallyproof_hunting::calls_end`].
+    HUNT_CALLS_END = "hunt-calls-end", Kept, WithItsChange;
     /// An empty row for each hunt that has expired and still has batches, by its ID.
     EXPIRED_HUNTS = "expired-hunts", Lost, WithItsChange;
     /// All hunts' events, in one order.

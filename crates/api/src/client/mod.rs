@@ -6,7 +6,7 @@ mod events;
 mod failover;
 mod look_up;
 mod lookout;
-mod proxy;
+pub mod proxy;
 mod tunnel;
 
 use std::collections::BTreeSet;

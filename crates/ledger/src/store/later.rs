@@ -7,12 +7,12 @@ use bytes::Bytes;
 use openraft::{EntryPayload, LogIdOptionExt};
 
 use super::keys::{self, ENTRY};
-use super::rows::{RECEIPTS, REVISIONS, appended_by};
+use super::rows::{RECEIPTS, REVISIONS};
 use super::scraps::{Scrap, each_scrap};
 use super::{Remains, Ruins, decode, encode};
 use crate::consensus::{Command, Entry, LogId};
 use crate::tables::Write;
-use crate::{Change, Changed, Revision};
+use crate::{Change, Changed, Revision, Scan};
 
 pub struct Later {
     /// Oldest first. None is known to have been refused.
@@ -117,7 +117,7 @@ impl Later {
                 && at >= best.next_index()
                 && !in_log.contains(&(Some(at), table))
             {
-                let key = (!key.starts_with(&appended_by(at))).then_some(key);
+                let key = (!key.starts_with(&Scan::appended_by(at).prefix)).then_some(key);
                 let write = Write { table: table.clone(), key, value: Some(value) };
                 rows.entry(at).or_default().push(write);
             }

@@ -12,7 +12,7 @@ use openraft::{EntryPayload, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
 
 use super::keys::{self, ENTRY};
-use super::rows::{REVISIONS, appended_by};
+use super::rows::REVISIONS;
 use super::{Fault, Serial, View, decode, encode};
 use crate::consensus::{Command, Entry, LeaderId, LogId};
 use crate::{AUDIT, Change, Revision, Row, Scan, Table, Term};
@@ -159,7 +159,7 @@ impl View {
 
     /// Empty if that change added nothing, and `None` if it is still to come.
     fn audited(&self, revision: Revision) -> Option<String> {
-        let first = Scan { prefix: appended_by(revision), limit: 1, ..Scan::default() };
+        let first = Scan { limit: 1, ..Scan::appended_by(revision) };
         let rows = self.scan(AUDIT, &first).ok()?;
         let hashes = rows.iter().map(|row| blake3::hash(&row.value).to_string());
         (self.head.applied.index() >= Some(revision)).then(|| hashes.collect())

@@ -109,11 +109,6 @@ fn place_in_trail(number: u64) -> (String, usize) {
     (format!("{:012x}", number / TRACES_PER_ROW), (number % TRACES_PER_ROW) as usize * TRACE_BYTES)
 }
 
-/// How the keys of the rows that this change appended begin.
-pub(super) fn appended_by(revision: Revision) -> String {
-    format!("{revision:016x}")
-}
-
 /// A row's share of the head's checksum. `name` is its key after the generation.
 pub(super) fn row_sum(name: &[u8], stored: &[u8]) -> u128 {
     if !is_summed(name) {
@@ -170,7 +165,7 @@ impl Store {
         if view.meets(change)? {
             result = Changed::Done(revision);
             for (position, write) in change.writes.iter().enumerate() {
-                let appended = || format!("{}{position:08x}", appended_by(revision));
+                let appended = || format!("{}{position:08x}", Scan::appended_by(revision).prefix);
                 let key = write.key.clone().unwrap_or_else(appended);
                 set(&write.table, &key, write.value.clone());
                 set(REVISIONS, &write.table, Some(Bytes::new()));

@@ -1,11 +1,14 @@
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
 use std::sync::mpsc::{self, Receiver};
+use std::time::Duration;
 use std::{fs, io, thread};
 
 use rustix::process::Signal;
 use serde_json::json;
 
+use crate::regaining::{pass_all_on, restore_whole};
+use crate::restore::{ledger, restart_from_backup};
 use crate::rig::{Rig, eventually};
 
 const SECRET: &str = "Splunk hunter2";
@@ -130,5 +133,75 @@ fn a_querier_does_not_start_with_a_proxy_that_its_calls_would_go_round() {
             log().matches("cannot use the proxy in HTTPS_PROXY").count() > at
         });
         assert!(!log().contains("hunter2"));
+    }
+}
+
+#[test]
+fn a_call_goes_round_the_proxy_only_to_a_range_that_is_exempt() {
+    let (mut rig, (url, heads), (proxy, proxied)) = (Rig::start(3, 0, 0), receiver(), receiver());
+    set(&rig, &url, &[]);
+    let proxy = format!("HTTPS_PROXY={}", proxy.trim_end_matches("/hook"));
+    for (range, is_exempt) in [("127.0.0.0/30", true), ("127.0.0.4/30", false)] {
+        rig.stop("q1", Signal::KILL);
+        rig.launch_under("q1", &["/usr/bin/env", "-i", &proxy, &format!("NO_PROXY={range}")]);
+        rig.await_ready(0);
+        let mut taken = [false; 2];
+        eventually("a call is made", || {
+            rig.command(&["monitor", "test", "m"]).output().unwrap();
+            taken = [&heads, &proxied].map(|it| it.try_iter().count() > 0);
+            taken[usize::from(!is_exempt)]
+        });
+        assert!(!(is_exempt && taken[1]), "{range} went through the proxy");
+    }
+}
+
+fn next_id(heads: &Receiver<String>) -> String {
+    let head = heads.recv_timeout(Duration::from_secs(60)).expect("a call comes");
+    head.lines().find_map(|it| it.strip_prefix("webhook-id: ")).unwrap().into()
+}
+
+#[test]
+fn a_restored_hunt_names_other_hosts_under_another_id() {
+    let (mut rig, (url, heads)) = (Rig::start(3, 1, 2), receiver());
+    ["h0", "h1"].iter().for_each(|it| assert!(rig.stop(it, Signal::TERM)));
+    rig.run(&["hunt", "start", "all", "true", "--webhook", &url]);
+    ledger(&rig, "backup");
+    rig.launch("h0");
+    let first = next_id(&heads);
+    assert!(rig.stop("h0", Signal::TERM));
+    restore_whole(&mut rig);
+    heads.try_iter().for_each(drop);
+    rig.launch("h1");
+    let second = next_id(&heads);
+    assert_ne!(first, second);
+    eventually("the stream has the same ID", || {
+        let reply = rig.client.get("/v1/streams/hunts");
+        reply.is_ok_and(|it| String::from_utf8_lossy(&it.body).contains(&second))
+    });
+}
+
+#[test]
+fn a_hunt_that_was_stopped_or_lost_its_webhook_with_its_admin_calls_nobody_even_after_a_restore() {
+    let (mut rig, (url, heads)) = (Rig::start(3, 1, 1), receiver());
+    assert!(rig.stop("h0", Signal::TERM));
+    let thief = rig.client_for("ann", &["--role", "admin"]);
+    let hunt = json!({ "where": "true", "for_s": 3600, "webhook": url });
+    thief.put("/v1/hunts/stolen", &hunt).unwrap().success().unwrap();
+    rig.run(&["hunt", "start", "stopped", "true", "--webhook", &url]);
+    ledger(&rig, "backup");
+    assert!(rig.refusal(&["token", "revoke", "ann"]).contains("the webhook of the hunt stolen"));
+    rig.run(&["token", "revoke", "ann", "--made", "end"]);
+    assert!(rig.get("/v1/hunts/stolen")["webhook"].is_null());
+    rig.run(&["hunt", "stop", "stopped"]);
+
+    pass_all_on(&rig, &["r0"]);
+    restart_from_backup(&mut rig);
+    rig.launch("h0");
+    for (hunt, why) in [("stolen", "was removed"), ("stopped", "was stopped")] {
+        eventually("its match is held back", || {
+            assert!(heads.try_recv().is_err(), "the webhook was called");
+            let reply = rig.client.get(&format!("/v1/hunts/{hunt}"));
+            reply.is_ok_and(|it| String::from_utf8_lossy(&it.body).contains(why))
+        });
     }
 }

@@ -6,11 +6,15 @@
 use std::collections::BTreeSet;
 
 use serde::Deserialize;
+use tallyproof_access::rotators::Rotators;
 use tallyproof_access::tokens::TokenStore;
 use tallyproof_api::refusal::RefusalCode;
 use tallyproof_api::token::{Made, Role, Token};
+use tallyproof_hunting::stored::Definition as Hunt;
+use tallyproof_hunting::webhook;
 use tallyproof_ledger::Ledger;
 use tallyproof_monitors::stored::{self, DEFINITIONS, Definition, Stored};
+use tallyproof_serving::blocking::run_blocking;
 use tallyproof_serving::deadlines::ledger_deadline;
 use tallyproof_serving::refusal::Refusal;
 use tallyproof_tables as tables;
@@ -42,6 +46,8 @@ pub struct Departure<'a> {
 struct Legacy {
     tokens: BTreeSet<String>,
     webhooks: Vec<Stored>,
+    /// Those with a webhook, and whether it may still be called. A restore could reopen any of them.
+    hunts: Vec<(Hunt, bool)>,
     /// The caller's token, if a rotation gave one of these admins a secret for it that the caller is not
     /// using. Whatever was made under that name may then be theirs, even once the secret has ended.
     shared: Option<String>,
@@ -92,12 +98,15 @@ impl Departure<'_> {
         self.ledger.sync(ledger_deadline()).await?;
         let mut makers = vec![Token::new(self.name.into(), Role::Admin)];
         let is_among = |makers: &[Token], name: &str| makers.iter().any(|it| it.is(name));
-        let (mut others, mut legacy) = (self.tokens.all_secrets()?, Legacy::default());
+        let (ledger, all) = (self.ledger.clone(), self.tokens.all_secrets()?);
+        let (rotators, mut others) =
+            run_blocking(move || (Rotators::read(&ledger, &all), all)).await;
+        let (rotators, mut legacy) = (rotators?, Legacy::default());
         others.retain(|it| it.name != self.name);
         let own = Vec::from_iter(others.extract_if(.., |it| it.name == self.by.name));
         loop {
             let is_made = |it: &mut Token| {
-                it.created_by.iter().chain(&it.rotated_by).any(|by| is_among(&makers, by))
+                it.created_by.iter().chain(rotators.of(it)).any(|by| is_among(&makers, by))
             };
             let made = Vec::from_iter(others.extract_if(.., is_made));
             if made.is_empty() {
@@ -107,19 +116,25 @@ impl Departure<'_> {
             legacy.tokens.extend(working.map(|it| it.name.clone()));
             makers.extend(made.into_iter().filter(|it| it.role == Role::Admin));
         }
-        let is_theirs = |it: &Token| it.rotated_by.iter().any(|by| is_among(&makers, by));
+        let is_theirs = |it: &Token| rotators.of(it).any(|by| is_among(&makers, by));
         let theirs = own.iter().filter(|it| is_theirs(it)).count();
         legacy.shared = (theirs > usize::from(is_theirs(self.by))).then(|| self.by.name.clone());
         legacy.webhooks = stored::read_all(self.ledger)?;
         legacy.webhooks.retain(|it| {
             it.definition.webhook.is_some() && is_among(&makers, &it.definition.set_by)
         });
+        for hunt in Hunt::all(self.ledger)? {
+            if hunt.webhook.is_some() && is_among(&makers, &hunt.started_by) {
+                let works = webhook::may_be_called(self.ledger, &hunt)?;
+                legacy.hunts.push((hunt, works));
+            }
+        }
         Ok(legacy)
     }
 
-    /// Returns whether there was anything to end. A monitor stays, and loses only its webhook.
-    async fn end(&self, Legacy { tokens, webhooks, .. }: Legacy) -> Result<bool, Refusal> {
-        if tokens.is_empty() && webhooks.is_empty() {
+    /// Returns whether there was anything to end. A monitor or hunt stays, and loses only its webhook.
+    async fn end(&self, Legacy { tokens, webhooks, hunts, .. }: Legacy) -> Result<bool, Refusal> {
+        if tokens.is_empty() && webhooks.is_empty() && hunts.is_empty() {
             return Ok(false);
         }
         let mut change = self.tokens.revocation(&self.by.name, &tokens)?;
@@ -130,6 +145,9 @@ impl Departure<'_> {
             change = tables::also_audited(change, &self.by.name, "monitor.set", &subject)
                 .expect(DEFINITIONS, name, Some(revision))
                 .put(DEFINITIONS, name, definition);
+        }
+        for (hunt, _) in hunts {
+            change = webhook::remove(change, &self.by.name, hunt);
         }
         match tables::commit(self.ledger, change, "").await {
             Err(refusal) if refusal.code != RefusalCode::ChangedMeanwhile => Err(refusal),
@@ -143,7 +161,9 @@ impl Legacy {
         let tokens = self.shared.iter().chain(&self.tokens).map(|it| format!("the token {it}"));
         let webhooks =
             self.webhooks.iter().map(|it| format!("the webhook of {}", it.definition.name));
-        let mut all = Vec::from_iter(tokens.chain(webhooks));
+        let hunts = self.hunts.iter().filter(|it| it.1);
+        let hunts = hunts.map(|it| format!("the webhook of the hunt {}", it.0.name));
+        let mut all = Vec::from_iter(tokens.chain(webhooks).chain(hunts));
         if all.is_empty() {
             return Ok(());
         }
