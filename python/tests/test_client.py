@@ -60,7 +60,8 @@ class ClientTest(LabTest):
         return until(lambda: self.client.ask(where, **options), is_settled)
 
     def hunt(self, where, select=None):
-        hunt = self.client.start_hunt(f"h{secrets.token_hex(4)}", where, select=select).wait(timedelta(minutes=3))
+        name, settle = f"h{secrets.token_hex(4)}", timedelta(seconds=1)
+        hunt = self.client.start_hunt(name, where, select=select, settle=settle).wait(timedelta(minutes=3))
         self.assertFalse(hunt.is_open, str(hunt))
         return hunt
 
@@ -119,7 +120,8 @@ class ClientTest(LabTest):
             (stack.exit_code, stack.hosts("pending"), stack.hosts("pending", why="list")), (0, ["h0005"], [])
         )
         self.assert_the_command_line_says(stack, "hunt", "show", stack.name)
-        waiting, stopped = (self.client.start_hunt(name, "n == 5", select="n") for name in ("waiting", "stopped"))
+        terms = {"select": "n", "settle": timedelta(seconds=1)}
+        waiting, stopped = (self.client.start_hunt(name, "n == 5", **terms) for name in ("waiting", "stopped"))
         for it in (stack, waiting, waiting.wait(timedelta(seconds=0.1)), stopped.stop()):
             assert_cannot_be_read_as_clean(it, it.hosts(), it.values(), it.rows(), it.hosts_with(5))
         self.fault("switch-on", off)
@@ -137,21 +139,24 @@ class ClientTest(LabTest):
         self.addCleanup(patient.stop)
         time.sleep(1)  # A return is dated to the second.
         self.fault("switch-on", off)
-        hasty = until(hasty.refreshed, lambda it: not it.is_open)
+        self.assertTrue(until(hasty.refreshed, lambda it: it.not_matched).is_open)
+        hasty = hasty.stop()
         self.assertEqual((hasty.not_matched, hasty.unsure), (1, 1))
         until(lambda: patient.hosts("pending", why="settling"), lambda it: it == ["h0006"])
         for it in (hasty, patient.refreshed()):
             assert_cannot_be_read_as_clean(it, it.hosts())
 
-    def test_a_hunt_until_no_has_a_row_for_each_host_that_still_matches(self):
-        hunt = self.client.start_hunt("work", "n < 3", select="n", until_no=True)
+    def test_a_hunt_until_no_keeps_the_row_of_a_host_that_no_longer_matches(self):
+        hunt = self.client.start_hunt("work", "n < 3", select="n", until_no=True, settle=timedelta(seconds=1))
         self.addCleanup(hunt.stop)
         hunt = until(hunt.refreshed, lambda it: not it.pending)
         first, *rest = (row.host for row in hunt.rows().known)
         self.addCleanup(self.fault, "facts", self.inventory([HOSTS.index(first)]))
         self.fault("facts", self.inventory([HOSTS.index(first)], n=5000))
         hunt = until(hunt.refreshed, lambda it: it.cleared)
-        self.assertEqual(([row.host for row in hunt.rows().known], hunt.hosts("cleared")), (rest, [first]))
+        rows = [(row.host, row.state) for row in hunt.rows().known]
+        self.assertEqual(rows, [(first, "cleared"), *((it, "matched") for it in rest)])
+        self.assertEqual(hunt.hosts("cleared"), [first])
 
     def test_a_partial_value_rules_nothing_out_and_is_signed_as_partial(self):
         hunt = self.hunt("n < 2", "[1, n].map(it, 6 / it)")

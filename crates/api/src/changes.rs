@@ -52,6 +52,7 @@ pub fn changing(method: &str, path: &str) -> Option<Changing> {
         ("PUT" | "DELETE", ["indicators" | "questions" | "holidays" | "sensitive-facts", name])
         | ("DELETE", ["monitors" | "clones" | "quarantine", name])
         | ("PUT" | "DELETE", ["hunts", name])
+        | ("POST", ["hunts", name, "excuse"])
         | ("POST", ["tokens", name, "rotate"]) => (*name, Replayed),
         ("DELETE", ["sessions", name]) => {
             person = name.strip_prefix(crate::token::PERSON).unwrap_or(name).to_lowercase();

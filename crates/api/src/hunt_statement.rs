@@ -5,6 +5,7 @@ use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use tallyproof_registry::{AgentId, FleetKeys, PublicKey, Rotation, SecretKey, Signature};
+use tallyproof_sketch::ListVersion;
 use tallyproof_sketch::values::ValueCount;
 use utoipa::ToSchema;
 
@@ -54,6 +55,12 @@ pub struct SignedMatch {
     /// Canonical JSON, and `+` if it is partial. Empty if the host gave none.
     pub value: String,
     pub signature: Signature,
+    /// The versions that it answered from, if the hunt has since taken others.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lists: Option<Vec<ListVersion>>,
+    /// Whether the hunt no longer counts it as a match.
+    #[serde(default)]
+    pub has_ended: bool,
 }
 
 impl Statement {

@@ -34,11 +34,12 @@ pub struct NewHunt {
     #[serde(default)]
     pub wait_for: WaitFor,
     /// A returning host's no counts only once it has run for this many seconds. Without this it counts
-    /// at once, and is checked again for ten minutes if the hunt stays open.
+    /// at once, as `unsure`, and the hunt stays open to check it for ten minutes.
     #[schema(minimum = 1, maximum = 2592000)]
     pub settle_s: Option<u32>,
-    /// Ask each host that matches or fails again until it says no, so that `matched` is the work that is
-    /// left. `settle_s` is then 600, unless it is given.
+    /// Ask each host that matches or fails again until its no has lasted for `settle_s`, so that
+    /// `matched` is the work that is left. That is then 600, unless it is given. The hunt also takes in
+    /// new hosts and new versions of its lists, and follows a host that is moved, renamed or reimaged.
     #[serde(default)]
     pub until_no: bool,
     /// The URL to POST `hunt.matched` to. Only an admin may set it.
@@ -86,7 +87,8 @@ pub struct Closing {
     pub by: Option<String>,
 }
 
-/// These add up to the hosts that were in the hunt's scope when it started.
+/// These add up to the hosts that were in the hunt's scope when it started, and with `until_no`, those
+/// that have come into it since.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct HuntCounts {
     pub matched: u64,
@@ -123,10 +125,13 @@ pub struct Hunt {
     pub summary: HuntSummary,
     /// The counts and the state, in a sentence or two.
     pub headline: String,
-    /// The pending hosts that are now neither switched off nor away.
+    /// The pending hosts that are neither switched off nor away.
     pub pending_running: u64,
-    /// The pending hosts, by how they stand now.
+    /// The pending hosts, by how they stand now, or stood when it closed. Empty if release 0.3.0 closed it.
     pub pending_why: Vec<PendingCount>,
+    /// Whether `pending_running` is over 2% of its hosts, or with those that are away, over 10%.
+    #[serde(default)]
+    pub too_many_silent: bool,
     /// The failed hosts, commonest cause first.
     pub failures: Vec<CauseCount>,
     /// How many different elements the values have.
@@ -139,13 +144,13 @@ pub struct Hunt {
     pub unsure: u64,
     /// How many hosts matched, and have since said no.
     pub cleared: u64,
-    /// The matches, with those that have since said no or left the fleet.
+    /// How many rows it has: the matches, with those that have since said no or been excused.
     pub ever_matched: u64,
     /// How many machines had called that the registry lacked. They are not asked, and may match.
     pub unregistered: u64,
     /// How many of the matches are signed by their hosts.
     pub signed: u64,
-    /// Every host answers from these versions.
+    /// Every no is from these versions.
     pub lists: Vec<ListVersion>,
     /// The counts at up to 200 moments, oldest first.
     pub progress: Vec<HuntMoment>,
@@ -184,6 +189,7 @@ pub struct CauseCount {
     pub hosts: Vec<String>,
 }
 
+// Closed hunts store these by their position.
 #[derive(
     Clone,
     Copy,
@@ -327,7 +333,7 @@ impl HuntSummary {
         let silent = number(pending);
         words
             + &match self.closed.as_ref().map(|it| (it.because, it.by.as_deref())) {
-                None if self.until_no && pending == 0 => {
+                None if self.until_no && pending == 0 && matched > 0 => {
                     ". It asks each match again until it says no.".into()
                 }
                 _ if pending == 0 => ". No host is pending.".into(),

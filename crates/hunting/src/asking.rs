@@ -132,11 +132,17 @@ impl Book for Open {
     }
 
     fn asks(&self, agent: AgentId) -> impl Iterator<Item = (HuntId, Ask)> {
-        let ask = move |it: &Arc<Loaded>| it.ask(agent, self.now_s, Spell::Only(Vec::new()));
-        self.hunts.iter().filter_map(move |it| Some((it.id, ask(it)?)))
+        self.hunts.iter().filter_map(move |hunt| {
+            let results = hunt.results();
+            Some((results.asked_id(), results.ask(agent, self.now_s, Spell::Only(Vec::new()))?))
+        })
     }
 
-    fn take(&self, agent: AgentId, run: u32, answer: Answer) -> Taken {
-        self.shelf.take(&self.hunts, agent, run, answer)
+    fn now_s(&self) -> i64 {
+        self.now_s
+    }
+
+    fn take(&self, agent: AgentId, run: u32, asked_s: i64, answer: Answer) -> Taken {
+        self.shelf.take(&self.hunts, (agent, run), asked_s, answer)
     }
 }

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use rand::seq::SliceRandom;
 use tallyproof_api::hunts::{HuntAnswers, HuntAsks};
-use tallyproof_hunts::{Ask, Reply, Spell, Summons};
+use tallyproof_hunts::{Ask, Reply, Spell, Stamp, Summons};
 use tallyproof_registry::AgentId;
 use tallyproof_serving::blocking::{run_blocking, run_queued};
 use tallyproof_serving::deadlines::ledger_deadline;
@@ -32,9 +33,17 @@ pub async fn take(
     let hunts = Arc::<[_]>::from_iter(shelf.open().await?.into_iter().map(|it| it.1));
     let (mut saves, own) = (shelf.watch_saves(), (Arc::clone(&shelf), Arc::clone(&hunts)));
     let take_all = move || {
-        for reply in replies.iter().take(ASKS_PER_CALL) {
+        let (shelf, hunts) = own;
+        let mut stamp = None;
+        for reply in replies.iter().take(1 + ASKS_PER_CALL) {
             let Reply { run, answers } = Reply::unpack(&hex::decode(reply).ok()?)?;
-            answers.into_iter().take(1).for_each(|it| _ = own.0.take(&own.1, agent, run, it));
+            let Some(answer) = answers.into_iter().next() else { continue };
+            match stamp {
+                None => stamp = Some(Stamp::read(answer.hunt, now_s(&shelf.ledger))),
+                Some(Some(Stamp(asked_s))) => _ = shelf.take(&hunts, (agent, run), asked_s, answer),
+                // They may be of any age, so the host is asked again.
+                Some(None) => break,
+            }
         }
         Some(())
     };
@@ -49,17 +58,23 @@ pub async fn take(
     let now_s = now_s(&shelf.ledger);
     let reply = move || {
         let followed = hunts.iter().filter(|it| it.results().follows(agent));
-        let (new, waiting): (Vec<_>, Vec<_>) = followed.partition(|it| {
+        let (new, mut waiting): (Vec<_>, Vec<_>) = followed.partition(|it| {
             let results = it.results();
             results.pending.contains(agent.0) && !results.waiting.contains_key(&agent)
         });
+        // They may not all fit in one call.
+        waiting.shuffle(&mut rand::rng());
         waiting.iter().filter(|_| is_first).for_each(|it| it.results().end_rest(agent));
         let due = new.iter().chain(waiting.iter().filter(|_| is_first)).filter(|_| is_saved);
-        let asks = due.filter_map(|it| it.ask(agent, now_s, Spell::All)).take(ASKS_PER_CALL);
+        let asks = due.filter_map(|it| it.results().ask(agent, now_s, Spell::All));
+        let mut asks = Vec::from_iter(asks.take(ASKS_PER_CALL));
+        if !asks.is_empty() {
+            asks.insert(0, Stamp(now_s).ask());
+        }
         let others = hunts.iter().map(|it| it.results().asked_again() as u32).max().unwrap_or(0);
         let again_in_s = AGAIN_IN_S.max(others / Summons::CALLS_PER_S);
         HuntAsks {
-            asks: hex::encode(Ask::pack_all(&Vec::from_iter(asks))),
+            asks: hex::encode(Ask::pack_all(&asks)),
             again_in_s: (waiting.len() + new.len() > 0).then_some(again_in_s),
         }
     };

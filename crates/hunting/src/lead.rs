@@ -1,12 +1,13 @@
 //! The leader's work for hunts: it says whom to ask, summons those that it cannot reach, closes the
 //! hunts that are done, and deletes those that have expired.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rand::seq::IteratorRandom;
 use tallyproof_api::hosts::HostState;
-use tallyproof_api::hunts::{ClosedBecause, WaitFor};
+use tallyproof_api::hunts::{ClosedBecause, Closing, WaitFor};
 use tallyproof_asking::pipeline::{Pipeline, Request};
 use tallyproof_asking::sweeper::Sweeper;
 use tallyproof_hunts::{Debtor, Hosts, HuntId, Results, Summons};
@@ -23,9 +24,13 @@ use tallyproof_serving::refusal::Refusal;
 use tallyproof_serving::supervisor::{Supervisor, each_term};
 use tallyproof_tables as tables;
 use tokio::sync::oneshot;
+use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use super::asking::{Asking, Work};
+use super::batches::after_batches;
+use super::following::follow;
+use super::report::{self, FleetNow};
 use super::shelf::{Loaded, Shelf};
 use super::stored::{self, Definition, now_s};
 use super::webhook;
@@ -39,8 +44,6 @@ const EXPIRE_EVERY: Duration = Duration::from_secs(5);
 const SUMMON_EVERY: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(10));
 /// Few enough that looking up their addresses does not hold up the protocol's thread.
 const ADDRESSES_AT_ONCE: usize = 16_384;
-/// A webhook that keeps failing is given up this long after its hunt has closed.
-const TELL_FOR_S: i64 = 86_400;
 
 const LEFT: &str = "the host expired, was revoked or was enrolled again before its last answer";
 
@@ -69,6 +72,10 @@ struct Reign {
     /// The pending hosts that the last survey found worth waiting for.
     awaited: Option<Arc<Hosts>>,
     summoned: Option<(Instant, Hosts)>,
+    /// The sweep of the last summons.
+    summons: Option<JoinHandle<Result<(), Refusal>>>,
+    /// For each hunt that follows the fleet, the registry's version that it is up to date with.
+    followed: HashMap<HuntId, u32>,
     expired_at: Option<Instant>,
     /// Those that call each hunt's webhook.
     tasks: Supervisor,
@@ -93,9 +100,12 @@ impl Lead {
         let (mut hunts, mut saves) =
             (self.shelf.ledger.watch(tables::HUNTS), self.shelf.watch_saves());
         loop {
-            if let Err(refusal) = self.review(&mut reign).await {
-                tracing::debug!(refusal.reason, "cannot review the hunts");
-            }
+            self.shelf.or_complain("", "cannot review the hunts", self.review(&mut reign).await);
+            self.shelf.or_complain(
+                "",
+                "cannot look after the hunts",
+                self.look_after(&mut reign).await,
+            );
             sleep(REVIEWS_APART).await;
             tokio::select! {
                 _ = hunts.changed() => {}
@@ -106,13 +116,20 @@ impl Lead {
     }
 
     async fn review(&self, reign: &mut Reign) -> Result<(), Refusal> {
-        let (ledger, open) = (&self.shelf.ledger, self.shelf.open().await?);
+        let open = self.shelf.open().await?;
         let ids = Vec::from_iter(open.iter().map(|it| it.1.id));
         let known = reign.surveyed.as_ref().map_or(&[][..], |it| &it.1);
         let has_news = ids.iter().any(|it| !known.contains(it));
         if has_news {
             reign.news_at = Some(Instant::now());
             (reign.summoned, reign.pathless, reign.called_all_at) = Default::default();
+        }
+        reign.followed.retain(|it, _| ids.contains(it));
+        if let Some(summons) = reign.summons.take_if(|it| it.is_finished())
+            && let Ok(refused @ Err(_)) = summons.await
+        {
+            self.shelf.or_complain("", "cannot summon the hosts that have no direct path", refused);
+            (reign.summoned, reign.called_all_at) = (None, None);
         }
         let is_due = reign.surveyed.as_ref().is_none_or(|it| it.0.elapsed() >= SURVEY_EVERY);
         if open.is_empty() {
@@ -127,16 +144,46 @@ impl Lead {
             let (shelf, own) = (Arc::clone(&self.shelf), Arc::clone(&hunt));
             let doubted = Arc::clone(doubted.get_or_insert_with(|| Arc::new(self.shelf.doubted())));
             run_blocking(move || shelf.change(&own, |it| it.doubt(&doubted))).await;
-            let awaited =
-                reign.awaited.clone().filter(|_| definition.wait_for == WaitFor::RunningHosts);
-            let is_overdue = definition.is_overdue(ledger);
-            let judge = move |it: &Results| why_close(it, is_overdue, awaited.as_deref());
-            if let Some(because) = hunt.read(judge).await {
-                tracing::info!(hunt = definition.name, ?because, "closing a hunt");
-                definition.close(ledger, because, None).await?;
-            }
+            let reviewed = self.close_if_done(reign, definition.clone(), &hunt).await;
+            self.shelf.or_complain(&definition.name, "cannot review a hunt", reviewed);
         }
-        self.look_after(reign).await
+        Ok(())
+    }
+
+    async fn close_if_done(
+        &self,
+        reign: &mut Reign,
+        mut definition: Definition,
+        hunt: &Arc<Loaded>,
+    ) -> Result<(), Refusal> {
+        let ledger = &self.shelf.ledger;
+        let is_overdue = definition.is_overdue(ledger);
+        if definition.patience.until_no && !is_overdue {
+            let seen = reign.followed.remove(&hunt.id);
+            let followed = follow((&self.shelf, &self.overlay), (&definition, hunt), seen).await?;
+            let Some(version) = followed else { return Ok(()) };
+            reign.followed.insert(hunt.id, version);
+            let outsiders = self.shelf.outsiders.known().await?;
+            if outsiders.may_lack_more {
+                return Ok(());
+            }
+            definition.unregistered = outsiders.turned_away().len() as u64;
+        }
+        let awaited =
+            reign.awaited.clone().filter(|_| definition.wait_for == WaitFor::RunningHosts);
+        let is_unfollowed = definition.patience.until_no && is_overdue;
+        let judge = move |it: &Results| {
+            (why_done(it, awaited.as_deref()).filter(|_| !is_unfollowed), it.next_batch())
+        };
+        let (because, change) = match hunt.read(judge).await {
+            (Some(because), batches) => {
+                (because, after_batches(ledger, Change::new(), hunt.id, batches)?)
+            }
+            _ if is_overdue => (ClosedBecause::TimeUp, Change::new()),
+            _ => return Ok(()),
+        };
+        tracing::info!(hunt = definition.name, ?because, "closing a hunt");
+        definition.close(ledger, change, because, None).await.map(drop)
     }
 
     /// Has the hosts asked that owe an answer and may be running. Returns those that are worth waiting for.
@@ -175,7 +222,7 @@ impl Lead {
         }
         for agent in self.summon(reign, wanted, newest) {
             // It may call another querier, and have nothing new to save.
-            let host = self.shelf.standing(agent);
+            let host = self.shelf.standing(agent, now_s(&self.shelf.ledger));
             let answered = hunts.iter().map(|it| it.results());
             answered
                 .filter(|it| !it.pending.contains(agent.0))
@@ -220,25 +267,40 @@ impl Lead {
         reign.summoned = Some((received, wanted));
         let prompt = Prompt::with_errand("false", summons.errand());
         let request = Request::plain(prompt, "querier:hunts".into(), received);
-        tokio::spawn(async move { pipeline.collect(&request).await.map(drop) });
+        reign.summons =
+            Some(tokio::spawn(async move { pipeline.collect(&request).await.map(drop) }));
         named
+    }
+
+    /// Saves what a hunt that has just closed is to say from now on.
+    async fn finish(&self, hunt: &Definition) -> Result<(), Refusal> {
+        let ledger = &self.shelf.ledger;
+        // Until then the last batch may be held back.
+        ledger.await_saved(hunt.revision.unwrap_or_default(), ledger_deadline()).await?;
+        let loaded = self.shelf.load(hunt).await?;
+        let snapshot = Snapshot::take(self.presence.clone(), self.sweeper.last_sweep()).await?;
+        let fleet = FleetNow { registry: self.shelf.fleet.current().await, snapshot };
+        let read = move |it: &Results| {
+            (
+                it.counts(),
+                it.next_batch(),
+                tables::pack(&fleet.reasons(it.pending.clone(), &it.waiting)),
+            )
+        };
+        let (counts, batches, reasons) = loaded.read(read).await;
+        let change = after_batches(ledger, Change::new(), hunt.id(), batches)?;
+        let change = change.put(tables::HUNT_HOSTS, &report::reasons_key(hunt), reasons);
+        let change = Definition { final_counts: Some(counts), ..hunt.clone() }.write(change);
+        Ok(ledger.change(change, ledger_deadline()).await.map(drop)?)
     }
 
     /// What a hunt needs whether it is open or not.
     async fn look_after(&self, reign: &mut Reign) -> Result<(), Refusal> {
         let (ledger, all) = (&self.shelf.ledger, self.shelf.definitions().await?);
-        let closed_for_s =
-            |it: &Definition| Some(now_s(ledger) - it.closed.as_ref()?.at.as_second());
         for hunt in all.iter().filter(|it| it.closed.is_some() && it.final_counts.is_none()) {
-            // Until then the last batch may be held back.
-            ledger.await_saved(hunt.revision.unwrap_or_default(), ledger_deadline()).await?;
-            let final_counts = Some(self.shelf.load(hunt).await?.read(Results::counts).await);
-            let change = Definition { final_counts, ..hunt.clone() }.write(Change::new());
-            ledger.change(change, ledger_deadline()).await?;
+            self.shelf.or_complain(&hunt.name, "cannot finish a hunt", self.finish(hunt).await);
         }
-        for hunt in
-            all.iter().filter(|it| it.webhook.is_some() && closed_for_s(it) < Some(TELL_FOR_S))
-        {
+        for hunt in all.iter().filter(|it| webhook::may_be_called(ledger, it).unwrap_or(true)) {
             let tell = || webhook::tell(self.shelf.clone(), self.webhooks.clone(), hunt.clone());
             reign.tasks.spawn_once(&hunt.id().to_string(), tell);
         }
@@ -246,9 +308,11 @@ impl Lead {
             return Ok(());
         }
         reign.expired_at = Some(Instant::now());
-        let kept_s = ledger.status().retention_ms.map_or(i64::MAX, |it| (it / 1000) as i64);
-        for hunt in all.iter().filter(|it| closed_for_s(it) > Some(kept_s)) {
+        let expired_before_s = (ledger.expired_before_ms() / 1000) as i64;
+        let has_expired = |it: &Closing| it.at.as_second() < expired_before_s;
+        for hunt in all.iter().filter(|it| it.closed.as_ref().is_some_and(has_expired)) {
             let change = Change::new().expect(tables::HUNTS, &hunt.name, hunt.revision);
+            let change = change.delete(tables::HUNT_HOSTS, &report::reasons_key(hunt));
             let change = change.delete(tables::HUNTS, &hunt.name).put(
                 tables::EXPIRED_HUNTS,
                 &hunt.id().to_string(),
@@ -273,21 +337,17 @@ impl Lead {
 }
 
 /// `awaited` is given if the hunt waits only for the hosts that are running.
-fn why_close(
-    results: &Results,
-    is_overdue: bool,
-    awaited: Option<&Hosts>,
-) -> Option<ClosedBecause> {
+fn why_done(results: &Results, awaited: Option<&Hosts>) -> Option<ClosedBecause> {
     if results.is_done() {
         Some(ClosedBecause::AllAnswered)
     } else if awaited.is_some_and(|it| it.is_disjoint(&results.pending)) && !results.has_unsaved() {
         Some(ClosedBecause::RunningHostsAnswered)
     } else {
-        is_overdue.then_some(ClosedBecause::TimeUp)
+        None
     }
 }
 
-/// Also fails the pending hosts that have left the fleet.
+/// Also fails the hosts that have left the fleet, unless they match.
 fn running(
     shelf: &Shelf,
     hunts: &[Arc<Loaded>],

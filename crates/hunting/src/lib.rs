@@ -4,8 +4,10 @@
 //! The leader asks the hosts, and any querier takes the answers of those that call it.
 
 mod asking;
+pub mod batches;
 pub mod calls;
 mod calls_end;
+pub mod following;
 pub mod lead;
 pub mod matched;
 pub mod report;

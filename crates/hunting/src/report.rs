@@ -1,20 +1,21 @@
 //! What the API shows of a hunt.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use tallyproof_api::figures::{number, plural};
 use tallyproof_api::hosts::HostState;
 use tallyproof_api::hunts::{
     CauseCount, Hunt, HuntCounts, HuntMoment, HuntState, HuntSummary, HuntValue, HuntValues,
-    HuntedState, Pending, PendingCount,
+    HuntedState, Pending, PendingCount, WaitFor,
 };
 use tallyproof_hunts::{Counts, Hosts, Results, Settle, Wait};
+use tallyproof_ledger::Ledger;
 use tallyproof_membership::presence::hosts::Snapshot;
 use tallyproof_monitors::destination::check_url;
 use tallyproof_question::Question;
-use tallyproof_registry::{AgentId, Registry};
+use tallyproof_registry::{AgentEntry, AgentId, Registry};
 use tallyproof_serving::refusal::Refusal;
 use tallyproof_sketch::values::{HOSTS_PER_VALUE, HostValue, Page, Paging, ValueCount};
 use tallyproof_tables as tables;
@@ -26,6 +27,11 @@ use super::stored::{Definition, Told, now_s, time};
 const ANSWERS_WITHIN_S: i64 = 30;
 const MAX_MOMENTS: usize = 200;
 const DAY_S: i64 = 86_400;
+/// A stack is suspect if a larger share of its hosts is unheard, or is unheard or away, as an answer is.
+const MOST_SILENT_PERCENT: (u64, u64) = (2, 10);
+
+/// The pending hosts, by why they are. A closed hunt's are stored.
+pub type Reasons = BTreeMap<Pending, Hosts>;
 
 /// The hosts, as they stand now.
 pub struct FleetNow {
@@ -35,7 +41,9 @@ pub struct FleetNow {
 
 impl FleetNow {
     fn why_pending(&self, agent: AgentId, wait: Option<&Wait>) -> Pending {
-        match self.snapshot.state(agent, &self.registry.agents[agent.index()]) {
+        // It has only just enrolled.
+        let Ok(entry) = entry(&self.registry, agent) else { return Pending::Running };
+        match self.snapshot.state(agent, entry) {
             HostState::On => match wait {
                 Some(Wait::List) => Pending::List,
                 Some(Wait::Scan) => Pending::Scan,
@@ -53,11 +61,44 @@ impl FleetNow {
         }
     }
 
-    /// It works from a copy, so that the results need not stay locked while it goes through a fleet.
-    pub fn pending(&self, results: &Results) -> impl Iterator<Item = (AgentId, Pending)> + use<'_> {
-        let (pending, waiting) = (results.pending.clone(), results.waiting.clone());
-        pending.into_iter().map(AgentId).map(move |it| (it, self.why_pending(it, waiting.get(&it))))
+    pub fn reasons(&self, pending: Hosts, waiting: &HashMap<AgentId, Wait>) -> Reasons {
+        let mut reasons = Reasons::new();
+        for agent in pending.into_iter().map(AgentId) {
+            reasons
+                .entry(self.why_pending(agent, waiting.get(&agent)))
+                .or_default()
+                .insert(agent.0);
+        }
+        reasons
     }
+}
+
+/// As they are now, or as they were when the hunt closed. Release 0.3.0 kept none.
+pub fn reasons(
+    ledger: &Ledger,
+    hunt: &Definition,
+    loaded: &Loaded,
+    fleet: &FleetNow,
+) -> Result<Reasons, Refusal> {
+    if hunt.final_counts.is_some() {
+        let row = ledger.get(tables::HUNT_HOSTS, &reasons_key(hunt))?;
+        return Ok(row.as_ref().map(tables::unpack).transpose()?.unwrap_or_default());
+    }
+    // From a copy, so that the results do not stay locked while it goes through a fleet.
+    let results = loaded.results();
+    let (pending, waiting) = (results.pending.clone(), results.waiting.clone());
+    drop(results);
+    Ok(fleet.reasons(pending, &waiting))
+}
+
+pub fn reasons_key(hunt: &Definition) -> String {
+    format!("{}/pending", hunt.id())
+}
+
+/// Hosts may join a hunt after its reader has taken the registry.
+pub fn entry(registry: &Registry, agent: AgentId) -> Result<&AgentEntry, Refusal> {
+    let behind = || Refusal::unavailable("the registry is behind the hunt: try again");
+    registry.agents.get(agent.index()).ok_or_else(behind)
 }
 
 pub fn summary(hunt: &Definition, counts: Counts) -> HuntSummary {
@@ -86,27 +127,38 @@ pub fn describe(
     fleet: &FleetNow,
 ) -> Result<Hunt, Refusal> {
     let (doubted, results) = (shelf.doubted(), loaded.results());
-    let (summary, progress, owing) =
-        (summary(hunt, results.counts()), progress(&results), fleet.pending(&results));
+    let (summary, progress) = (summary(hunt, results.counts()), progress(&results));
+    let (lists, owing) =
+        (results.terms.lists.clone(), (results.pending.clone(), results.waiting.clone()));
     let [failures, without_value] =
         [(&results.failures, &results.failed), (&results.without_value, &results.matched)]
             .map(|(all, among)| causes(all, among, &fleet.registry));
+    let (failures, without_value) = (failures?, without_value?);
     let [values, signed] = [results.texts.counts().count(), results.signed].map(|it| it as u64);
     let [partial, cleared] =
         [HuntedState::Partial, HuntedState::Cleared].map(|it| hosts_in(&results, it).len());
     let (doubted, unsettled) = (doubted & &results.not_matched, results.unsettled.clone());
-    let ever_matched = results.ever_matched.len();
+    let ever_matched = results.row_count();
     let days = days(&results, hunt.closed.as_ref().map_or(now_s(ledger), |it| it.at.as_second()));
     drop(results);
 
-    let (mut pending, mut overdue) = (BTreeMap::new(), 0);
+    let pending = match hunt.final_counts {
+        Some(_) => reasons(ledger, hunt, loaded, fleet)?,
+        None => fleet.reasons(owing.0, &owing.1),
+    };
+    let hosts_that =
+        |is: fn(Pending) -> bool| pending.iter().filter(move |it| is(*it.0)).map(|it| it.1);
     let long_ago_s = now_s(ledger) - ANSWERS_WITHIN_S;
-    for (agent, why) in owing {
-        *pending.entry(why).or_insert(0) += 1;
-        let since_s = || leases.latest(agent).map_or(0, |it| it.at_s).max(hunt.terms.started_s);
-        let is_late = why.is_running() && why != Pending::Settling && hunt.closed.is_none();
-        overdue += u64::from(is_late && since_s() <= long_ago_s);
-    }
+    let since_s = |it| leases.latest(AgentId(it)).map_or(0, |it| it.at_s).max(hunt.terms.started_s);
+    let awaited = hosts_that(|it| it.is_running() && it != Pending::Settling)
+        .filter(|_| hunt.closed.is_none());
+    let overdue = awaited.flatten().filter(|&it| since_s(it) <= long_ago_s).count() as u64;
+    let [off, away] =
+        [Pending::SwitchedOff, Pending::Away].map(|it| pending.get(&it).map_or(0, Hosts::len));
+    let pending_running = summary.counts.pending.saturating_sub(off + away);
+    let is_over = |hosts: u64, percent: u64| 100 * hosts > percent * summary.counts.hosts();
+    let too_many_silent = is_over(pending_running, MOST_SILENT_PERCENT.0)
+        || is_over(pending_running + away, MOST_SILENT_PERCENT.1);
     let Told { matches: told, error } =
         tables::get(ledger, tables::HUNT_WEBHOOKS, &hunt.id().to_string())?.unwrap_or_default();
 
@@ -116,6 +168,16 @@ pub fn describe(
         warnings.push(format!(
             "The hunt has waited over {ANSWERS_WITHIN_S} s for {} that should be running, and may match.",
             plural(overdue, "host")
+        ));
+    }
+    if too_many_silent
+        && hunt.closed.is_some()
+        && hunt.wait_for == WaitFor::RunningHosts
+        && !pending.is_empty()
+    {
+        let hosts = plural(pending_running + away, "host");
+        warnings.push(format!(
+            "It lacks {hosts} that gave no notice of switching off, and may have any value."
         ));
     }
     if failed > 0 {
@@ -136,16 +198,12 @@ pub fn describe(
             plural(doubted.len(), "host")
         ));
     }
-    let has_returned =
-        |&it: &u32| leases.latest(AgentId(it)).is_some_and(|it| it.at_s > hunt.terms.started_s);
-    let hasty =
-        Hosts::from_iter(unsettled.iter().filter(|it| hunt.closed.is_none() || has_returned(it)));
-    if hunt.closed.is_some() && !hasty.is_empty() {
-        warnings.push(format!(
-            "It closed soon after a no from {} that had only just started, and may match by now. \
-             A hunt with `--settle 10m` waits for that.",
-            plural(hasty.len(), "host")
-        ));
+    if !unsettled.is_empty() {
+        let hosts = plural(unsettled.len(), "host");
+        warnings.push(match hunt.closed {
+            Some(_) => format!("It closed soon after a no from {hosts} that had only just started, and may match by now."),
+            None => format!("A no came from {hosts} that had only just started, so it stays open to ask again. `--settle` sets how long for."),
+        });
     }
     if let Some(error) = error {
         warnings.push(format!(
@@ -153,23 +211,27 @@ pub fn describe(
             number(ever_matched.saturating_sub(told))
         ));
     }
-    let pending_why =
-        |(why, count): (Pending, _)| PendingCount { why, words: why.words().into(), count };
+    let pending_why = |(&why, hosts): (&Pending, &Hosts)| PendingCount {
+        why,
+        words: why.words().into(),
+        count: hosts.len(),
+    };
     Ok(Hunt {
         headline: summary.headline(),
         summary,
-        pending_running: pending.iter().filter(|it| it.0.is_running()).map(|it| it.1).sum(),
-        pending_why: pending.into_iter().map(pending_why).collect(),
+        pending_running,
+        pending_why: pending.iter().map(pending_why).collect(),
+        too_many_silent,
         failures,
         values,
         without_value,
         partial,
-        unsure: (doubted | hasty).len(),
+        unsure: (doubted | unsettled).len(),
         cleared,
         ever_matched,
         unregistered: hunt.unregistered,
         signed,
-        lists: hunt.terms.lists.clone(),
+        lists,
         progress,
         days,
         warnings,
@@ -193,22 +255,33 @@ pub fn hosts_in(results: &Results, state: HuntedState) -> Hosts {
 }
 
 /// In order.
-pub fn names(agents: impl IntoIterator<Item = u32>, registry: &Registry) -> Vec<String> {
-    let mut names =
-        Vec::from_iter(agents.into_iter().map(|it| registry.agents[it as usize].host.clone()));
+pub fn names(
+    agents: impl IntoIterator<Item = u32>,
+    registry: &Registry,
+) -> Result<Vec<String>, Refusal> {
+    let name = |it| Ok(entry(registry, AgentId(it))?.host.clone());
+    let mut names = agents.into_iter().map(name).collect::<Result<Vec<_>, Refusal>>()?;
     names.sort_unstable();
-    names
+    Ok(names)
 }
 
-pub fn values(results: &Results, paging: Paging, registry: &Registry) -> HuntValues {
+pub fn values(
+    results: &Results,
+    paging: Paging,
+    registry: &Registry,
+) -> Result<HuntValues, Refusal> {
     let keyed = |(count, text)| Some((count, (HostValue::from_json(text)?, text)));
     let Page { keys, total, next } = paging.page(results.texts.counts().filter_map(keyed));
     let value = |(count, (value, text)): (u64, (HostValue, &str))| {
-        let hosts = names(results.texts.first_holders(text).iter().map(|it| it.0), registry);
+        let hosts = names(results.holders(text, count).into_iter().map(|it| it.0), registry)?;
         let counted = ValueCount { shown: value.shown(), count, hosts };
-        HuntValue { counted, narrowed: narrowed(results, text) }
+        Ok(HuntValue { counted, narrowed: narrowed(results, text) })
     };
-    HuntValues { values: keys.into_iter().map(value).collect(), total, next }
+    Ok(HuntValues {
+        values: keys.into_iter().map(value).collect::<Result<_, Refusal>>()?,
+        total,
+        next,
+    })
 }
 
 /// JSON is also a literal of CEL, so no value can add to the question.
@@ -234,19 +307,22 @@ fn shown(Counts { matched, not_matched, failed, pending }: Counts) -> HuntCounts
     HuntCounts { matched, not_matched, failed, pending }
 }
 
-fn causes(all: &BTreeMap<String, Hosts>, among: &Hosts, registry: &Registry) -> Vec<CauseCount> {
-    let count = |(cause, hosts): (&String, &Hosts)| {
-        let hosts = Some(hosts & among).filter(|it| !it.is_empty())?;
-        let (count, hosts) = (hosts.len(), names(hosts.iter().take(HOSTS_PER_VALUE), registry));
-        Some(CauseCount { cause: cause.clone(), count, hosts })
-    };
-    let mut causes = Vec::from_iter(all.iter().filter_map(count));
+fn causes(
+    all: &BTreeMap<String, Hosts>,
+    among: &Hosts,
+    registry: &Registry,
+) -> Result<Vec<CauseCount>, Refusal> {
+    let mut causes = Vec::new();
+    for (cause, hosts) in all.iter().map(|it| (it.0, it.1 & among)).filter(|it| !it.1.is_empty()) {
+        let (count, hosts) = (hosts.len(), names(hosts.iter().take(HOSTS_PER_VALUE), registry)?);
+        causes.push(CauseCount { cause: cause.clone(), count, hosts });
+    }
     causes.sort_by_key(|it| Reverse(it.count));
-    causes
+    Ok(causes)
 }
 
 fn days(results: &Results, until_s: i64) -> Vec<HuntMoment> {
-    let start = Counts { pending: shown(results.counts()).hosts(), ..Counts::default() };
+    let start = Counts { pending: results.started_with, ..Counts::default() };
     let day = |day: i64| {
         let batches = results.history.partition_point(|it| it.0 / DAY_S <= day);
         let counts = results.history[..batches].last().map_or(start, |it| it.1);
@@ -256,7 +332,7 @@ fn days(results: &Results, until_s: i64) -> Vec<HuntMoment> {
 }
 
 fn progress(results: &Results) -> Vec<HuntMoment> {
-    let pending = shown(results.counts()).hosts();
+    let pending = results.started_with;
     let start = (results.terms.started_s, Counts { pending, ..Counts::default() });
     let step = results.history.len().div_ceil(MAX_MOMENTS - 1).max(1);
     let moments = [&start].into_iter().chain(results.history.chunks(step).filter_map(<[_]>::last));

@@ -13,6 +13,7 @@ use tallyproof_serving::refusal::Refusal;
 use tallyproof_sketch::values::canonical;
 use utoipa::IntoParams;
 
+use super::report::entry;
 use super::shelf::Loaded;
 use super::stored::{read_batch, time};
 
@@ -21,7 +22,7 @@ use super::stored::{read_batch, time};
 pub struct WhichRows {
     /// Only the matches that have this element, given as JSON.
     pub value: Option<String>,
-    /// Leave out this many of the first matches, also counting those that have ended.
+    /// Leave out this many of the first matches.
     pub after: Option<u64>,
     /// Look at no more matches than this. Without it, at all.
     pub limit: Option<u64>,
@@ -34,9 +35,12 @@ pub struct Matches {
     /// The numbers of the matches that are still to come.
     wanted: std::ops::Range<u64>,
     element: Option<u32>,
-    /// The rest of the present batch, and its time.
-    batch: (std::vec::IntoIter<Match>, i64),
+    /// The rest of the present batch.
+    batch: (std::vec::IntoIter<Match>, Saved),
 }
+
+/// A batch's number, and its time.
+type Saved = (usize, i64);
 
 impl Matches {
     pub fn new(ledger: Ledger, hunt: Arc<Loaded>, which: &WhichRows) -> Result<Self, Refusal> {
@@ -45,7 +49,7 @@ impl Matches {
         let text =
             which.value.as_deref().map(|it| canonical(it).ok_or_else(not_json)).transpose()?;
         let element = text.map(|it| hunt.results().texts.number(&it));
-        let (start, all) = (which.after.unwrap_or(0), hunt.results().ever_matched.len());
+        let (start, all) = (which.after.unwrap_or(0), hunt.results().row_count());
         let end = match element {
             Some(None) => 0,
             _ => all.min(start.saturating_add(which.limit.unwrap_or(all))),
@@ -59,20 +63,18 @@ impl Matches {
         })
     }
 
-    /// The next match, and when it was saved.
-    pub fn next_match(&mut self) -> Result<Option<(Match, i64)>, Refusal> {
+    /// The next match, though its host may no longer be one.
+    pub fn next_match(&mut self) -> Result<Option<(Match, Saved)>, Refusal> {
         for number in self.wanted.by_ref() {
             if self.batch.0.len() == 0 {
                 let Some((at, skipped)) = self.hunt.results().batch_with_match(number) else {
                     break;
                 };
                 let mut batch = read_batch(&self.ledger, self.hunt.id, at)?;
-                self.batch = (batch.matches.split_off(skipped).into_iter(), batch.at_s);
+                self.batch = (batch.matches.split_off(skipped).into_iter(), (at, batch.at_s));
             }
-            let is_wanted = |it: &Match| {
-                self.element.is_none_or(|e| it.value.elements().contains(&e))
-                    && self.hunt.results().matched.contains(it.agent.0)
-            };
+            let is_wanted =
+                |it: &Match| self.element.is_none_or(|e| it.value.elements().contains(&e));
             if let Some(found) = self.batch.0.next().filter(is_wanted) {
                 return Ok(Some((found, self.batch.1)));
             }
@@ -86,19 +88,31 @@ impl Matches {
         registry: &Registry,
         hidden: &[String],
     ) -> Result<Option<Row>, Refusal> {
-        Ok(self.next_match()?.map(|found| row(found, &self.hunt.results(), registry, hidden)))
+        self.next_match()?
+            .map(|found| row(found, &self.hunt.results(), registry, hidden))
+            .transpose()
     }
 }
 
-fn row(found: (Match, i64), results: &Results, registry: &Registry, hidden: &[String]) -> Row {
-    let (Match { agent, value, signature }, at_s) = found;
-    let (entry, mut json) = (&registry.agents[agent.index()], results.texts.json(&value));
+fn row(
+    found: (Match, Saved),
+    results: &Results,
+    registry: &Registry,
+    hidden: &[String],
+) -> Result<Row, Refusal> {
+    let (Match { agent, value, signature }, (batch, at_s)) = found;
+    let (present, state) = results.present(agent);
+    let name_now = &entry(registry, present)?.host;
+    let (entry, mut json) = (entry(registry, agent)?, results.texts.json(&value));
     let partial = matches!(value, Kept::Elements(Shape::PartOfAList, _));
     let may_hide = results.terms.selects_all_facts() && !hidden.is_empty();
     let hidden = json.as_mut().filter(|_| may_hide).map_or_else(Vec::new, |it| hide(it, hidden));
-    let proof =
-        |signature: Box<_>| Proof { agent, signature: *signature, hunt: results.terms.clone() };
-    Row {
+    let proof = |signature: Box<_>| Proof {
+        agent,
+        signature: *signature,
+        hunt: results.terms_of_batch(batch),
+    };
+    Ok(Row {
         host: entry.host.clone(),
         store: registry.stores[entry.store.index()].name.clone(),
         region: entry.region.clone(),
@@ -109,7 +123,9 @@ fn row(found: (Match, i64), results: &Results, registry: &Registry, hidden: &[St
         // With the signature, a short secret could be guessed.
         proof: signature.filter(|_| hidden.is_empty()).map(proof),
         hidden,
-    }
+        state,
+        renamed_to: (*name_now != entry.host).then(|| name_now.clone()),
+    })
 }
 
 /// Takes these paths out of the JSON of a host's facts. Returns those that it had.

@@ -5,8 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use tallyproof_hunts::{
-    Answer, Ask, Hosts, HuntId, Limits, Outcome, Results, SIGNED_MATCHES, Spell, Standing, Taken,
-    Wait,
+    Answer, Counts, Hosts, HuntId, Limits, Outcome, Results, Standing, Taken, Wait,
 };
 use tallyproof_ledger::{Change, Changed, Ledger, Revision, Scan};
 use tallyproof_membership::clones::Clones;
@@ -23,6 +22,7 @@ use tallyproof_tables as tables;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
+use super::batches::with_batch;
 use super::matched;
 use super::stored::{Definition, batch_key, now_s};
 
@@ -45,6 +45,8 @@ const CHANGE_BYTES: usize = 256 << 10;
 const ROWS_AT_ONCE: usize = 32;
 /// A no that slips through in this time is taken back by the leader's next review.
 const DOUBTS_KEPT_FOR: Duration = Duration::from_millis(100);
+/// Work for hunts is tried again and again, so each of its faults is logged only this often.
+const COMPLAIN_EVERY: Duration = Duration::from_secs(60);
 
 pub struct Shelf {
     pub ledger: Ledger,
@@ -56,6 +58,7 @@ pub struct Shelf {
     loaded: Mutex<HashMap<HuntId, Entry>>,
     /// As of a revision of their table.
     definitions: tokio::sync::Mutex<(Revision, Arc<[Definition]>)>,
+    complaints: Mutex<HashMap<(String, &'static str), Instant>>,
     unsaved: Notify,
     saved: watch::Sender<()>,
 }
@@ -69,7 +72,6 @@ struct Entry {
 pub struct Loaded {
     pub id: HuntId,
     name: String,
-    packed_terms: Vec<u8>,
     results: Mutex<Results>,
     /// The results have every batch up to this revision of their table.
     read_to: Arc<tokio::sync::Mutex<Revision>>,
@@ -79,9 +81,8 @@ impl Loaded {
     /// As it started.
     pub fn new(definition: &Definition, hosts: Hosts) -> Self {
         let Definition { name, terms, tags, patience, .. } = definition.clone();
-        let (id, packed_terms) = (terms.id(), terms.pack(&tags).unwrap_or_default());
-        let results = Mutex::new(Results::new(terms, patience, hosts));
-        Self { id, name, packed_terms, results, read_to: Arc::default() }
+        let (id, results) = (terms.id(), Mutex::new(Results::new(terms, tags, patience, hosts)));
+        Self { id, name, results, read_to: Arc::default() }
     }
 
     /// It may be held for a while, so call this only where blocking is allowed.
@@ -95,17 +96,6 @@ impl Loaded {
     ) -> T {
         let hunt = Arc::clone(self);
         run_blocking(move || read(&hunt.results())).await
-    }
-
-    /// What to ask a host at this time, if it owes an answer.
-    pub fn ask(&self, agent: AgentId, now_s: i64, spell: Spell) -> Option<Ask> {
-        let results = self.results();
-        results.is_owed_by(agent).then(|| Ask {
-            terms: self.packed_terms.clone(),
-            age_s: (now_s + 1 - results.terms.started_s).try_into().unwrap_or(0),
-            wants_signature: results.signed < SIGNED_MATCHES,
-            spell,
-        })
     }
 
     /// Adds the batches that follow those that it has, up to a revision.
@@ -136,7 +126,7 @@ impl Shelf {
         tasks: &Supervisor,
         standing: &tallyproof_asking::standing::Standing,
     ) -> Arc<Self> {
-        let (doubted, loaded, definitions, unsaved, saved) = Default::default();
+        let (doubted, loaded, definitions, complaints, unsaved, saved) = Default::default();
         let shelf = Arc::new(Self {
             ledger: standing.ledger.clone(),
             fleet: standing.fleet.clone(),
@@ -146,6 +136,7 @@ impl Shelf {
             doubted,
             loaded,
             definitions,
+            complaints,
             unsaved,
             saved,
         });
@@ -163,14 +154,43 @@ impl Shelf {
         Ok(Arc::clone(&known.1))
     }
 
-    /// Newest first.
+    /// Newest first. One that cannot be read is left out, so that the others go on.
     pub async fn open(&self) -> Result<Vec<(Definition, Arc<Loaded>)>, Refusal> {
         let mut open = Vec::new();
         for definition in self.definitions().await?.iter().filter(|it| it.closed.is_none()) {
-            open.push((definition.clone(), self.load(definition).await?));
+            let loaded = self.load(definition).await;
+            let loaded = self.or_complain(&definition.name, "cannot read a hunt", loaded);
+            open.extend(loaded.map(|it| (definition.clone(), it)));
         }
         open.sort_by_key(|it| std::cmp::Reverse(it.0.revision));
         Ok(open)
+    }
+
+    /// If some of its batches cannot be read, it counts those before them, and the reply is in doubt.
+    pub async fn counts(&self, definition: &Definition) -> Result<Counts, Refusal> {
+        let hunt = self.load(definition).await.or_else(|refusal| {
+            freshness::doubt();
+            self.loaded().get(&definition.id()).map(|it| Arc::clone(&it.hunt)).ok_or(refusal)
+        });
+        Ok(hunt?.read(Results::counts).await)
+    }
+
+    /// Tells the operator of a failure. `hunt` is empty if it is of them all.
+    pub fn or_complain<T>(
+        &self,
+        hunt: &str,
+        what: &'static str,
+        done: Result<T, Refusal>,
+    ) -> Option<T> {
+        let complain = |refusal: Refusal| {
+            let mut said = self.complaints.lock().expect("nothing panics while complaining");
+            said.retain(|_, at| at.elapsed() < COMPLAIN_EVERY);
+            said.entry((hunt.into(), what)).or_insert_with(|| {
+                tracing::warn!(hunt, reason = refusal.reason, "{what}");
+                Instant::now()
+            });
+        };
+        done.map_err(complain).ok()
     }
 
     /// The hunt, with all the batches that this querier has and that are on three disks.
@@ -221,13 +241,26 @@ impl Shelf {
         run_blocking(move || hunt.add_batches(&ledger, until).map(|()| *read_to = until)).await
     }
 
-    /// Takes an answer from this run of a host's agent, and has it saved soon.
-    pub fn take(&self, hunts: &[Arc<Loaded>], agent: AgentId, run: u32, answer: Answer) -> Taken {
-        let Some(hunt) = hunts.iter().find(|it| it.id == answer.hunt) else { return Taken::Done };
+    /// Takes an answer from this run of a host's agent, which was asked no earlier than `asked_s`, and
+    /// has it saved soon.
+    pub fn take(
+        &self,
+        hunts: &[Arc<Loaded>],
+        (agent, run): (AgentId, u32),
+        asked_s: i64,
+        Answer { hunt: asked, outcome }: Answer,
+    ) -> Taken {
+        let Some(hunt) = hunts.iter().find(|it| it.results().asked_id() == asked) else {
+            return Taken::Done;
+        };
+        // In this order, a run that has just begun is not taken for as old as the one before.
         let has_leave = self.leases.latest(agent).map_or(0, |it| it.run) == run;
-        let outcome = if has_leave { answer.outcome } else { Outcome::Waiting(Wait::Leave) };
-        let host = self.standing(agent);
-        self.change(hunt, |it| it.take(agent, outcome, host))
+        let host = self.standing(agent, asked_s);
+        let outcome = if has_leave { outcome } else { Outcome::Waiting(Wait::Leave) };
+        // Its lists may have been revised just now.
+        self.change(hunt, |it| {
+            if it.asked_id() == asked { it.take(agent, outcome, host) } else { Taken::Later }
+        })
     }
 
     /// Has whatever `change` leaves unsaved saved soon.
@@ -240,15 +273,14 @@ impl Shelf {
         outcome
     }
 
-    pub fn standing(&self, agent: AgentId) -> Standing {
+    pub fn standing(&self, agent: AgentId, now_s: i64) -> Standing {
         let mut doubted = self.doubted.lock().expect("nothing panics while holding the doubts");
         doubted.take_if(|it| it.0.elapsed() >= DOUBTS_KEPT_FOR);
         let (_, doubted) = doubted.get_or_insert_with(|| (Instant::now(), self.doubted()));
-        let now_s = now_s(&self.ledger);
         // A host that answers while it counts as switched off is just back.
         let on_since_s = self.leases.latest(agent).map_or(0, |it| match it.lease_s {
-            0 => it.at_s.min(now_s),
-            _ => now_s,
+            0 => it.at_s,
+            _ => now_s.max(it.at_s),
         });
         Standing { now_s, on_since_s, is_doubted: doubted.contains(agent.0) }
     }
@@ -266,13 +298,10 @@ impl Shelf {
     async fn keep_saving(self: Arc<Self>) {
         loop {
             self.tidy();
-            match self.save_some().await {
-                Ok(Some(pause)) => sleep(pause).await,
-                Ok(None) => drop(timeout(KEPT_FOR / 4, self.unsaved.notified()).await),
-                Err(refusal) => {
-                    tracing::debug!(refusal.reason, "cannot save hunts' answers yet");
-                    sleep(SAVE_EVERY.0).await;
-                }
+            match self.or_complain("", "cannot save hunts' answers yet", self.save_some().await) {
+                Some(Some(pause)) => sleep(pause).await,
+                Some(None) => drop(timeout(KEPT_FOR / 4, self.unsaved.notified()).await),
+                None => sleep(SAVE_EVERY.0).await,
             }
         }
     }
@@ -280,7 +309,7 @@ impl Shelf {
     /// Makes one change. Returns the pause before the next, or `None` if there was nothing to save.
     async fn save_some(self: &Arc<Self>) -> Result<Option<Duration>, Refusal> {
         let shelf = Arc::clone(self);
-        let (change, hunts, pause) = run_blocking(move || shelf.draft()).await?;
+        let (change, hunts, pause) = run_blocking(move || shelf.draft()).await;
         if hunts.is_empty() {
             return Ok(None);
         }
@@ -289,7 +318,11 @@ impl Shelf {
             self.ledger.sync(ledger_deadline()).await?;
         }
         for hunt in &hunts {
-            self.catch_up(hunt).await?;
+            let caught_up = self.catch_up(hunt).await;
+            if self.or_complain(&hunt.name, "cannot read a hunt", caught_up).is_none() {
+                // Its next draft would have a number that is taken, and fail the others' with it.
+                hunt.results().drop_unsaved();
+            }
         }
         self.saved.send_replace(());
         // Queriers that have raced must not do so again in step.
@@ -298,7 +331,7 @@ impl Shelf {
     }
 
     /// A change with the next batch of some hunts, those hunts, and the pause after it.
-    fn draft(&self) -> Result<(Change, Vec<Arc<Loaded>>, Duration), Refusal> {
+    fn draft(&self) -> (Change, Vec<Arc<Loaded>>, Duration) {
         let open = |it: &Entry| (!it.is_closed).then(|| Arc::clone(&it.hunt));
         let mut hunts = Vec::from_iter(self.loaded().values().filter_map(open));
         rand::seq::SliceRandom::shuffle(&mut hunts[..], &mut rand::rng());
@@ -312,37 +345,45 @@ impl Shelf {
         let (mut pause, mut least_pause) = (SAVE_EVERY.1, Duration::ZERO);
         for hunt in hunts.into_iter().filter(|it| it.results().has_unsaved()) {
             let is_open = |it: &Definition| it.id() == hunt.id && it.closed.is_none();
-            let Some(definition) = Definition::named(&self.ledger, &hunt.name)?.filter(is_open)
-            else {
+            let named = Definition::named(&self.ledger, &hunt.name);
+            let named = self.or_complain(&hunt.name, "cannot read a hunt", named);
+            let Some(definition) = named.flatten().filter(is_open) else {
                 hunt.results().drop_unsaved();
                 continue;
             };
-            let (key, batch, earlier) = {
+            let (number, batch, earlier) = {
                 let results = hunt.results();
                 if results.pending.len() > LEFT_TO_THE_LEADER.0 && !self.ledger.is_leader() {
                     least_pause = LEFT_TO_THE_LEADER.1;
                 }
                 let batch = results.draft(now_s, limits, |it| registry.agent_key(it));
-                (batch_key(hunt.id, results.next_batch()), batch, results.ever_matched.len())
+                (results.next_batch(), batch, results.row_count())
             };
-            change = matched::log(&self.ledger, change, (&definition, &registry), &batch, earlier)?;
             let row = tables::pack(&batch);
-            bytes += row.len();
-            if now_s - definition.terms.started_s < NEW_FOR_S || row.len() > CHANGE_BYTES / 8 {
+            let row_bytes = row.len();
+            let more = matched::log(
+                &self.ledger,
+                change.clone(),
+                (&definition, &registry),
+                &batch,
+                earlier,
+            )
+            .and_then(|it| with_batch(&self.ledger, it, (&definition, number), row));
+            let Some(more) = self.or_complain(&hunt.name, "cannot save a hunt's answers", more)
+            else {
+                hunt.results().drop_unsaved();
+                continue;
+            };
+            (change, bytes) = (more, bytes + row_bytes);
+            if now_s - definition.terms.started_s < NEW_FOR_S || row_bytes > CHANGE_BYTES / 8 {
                 pause = SAVE_EVERY.0;
             }
-            change = change.expect(tables::HUNTS, &hunt.name, definition.revision);
-            change = change.expect(tables::HUNT_BATCHES, &key, None).put(
-                tables::HUNT_BATCHES,
-                &key,
-                row,
-            );
             drafted.push(hunt);
             if bytes >= CHANGE_BYTES {
-                return Ok((change, drafted, Duration::ZERO));
+                return (change, drafted, Duration::ZERO);
             }
         }
-        Ok((change, drafted, pause.max(least_pause)))
+        (change, drafted, pause.max(least_pause))
     }
 
     fn tidy(&self) {

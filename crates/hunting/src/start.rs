@@ -1,5 +1,6 @@
 //! Starting and stopping a hunt.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,14 +9,14 @@ use tallyproof_api::hunts::{ClosedBecause, Hunt, LONGEST_S, NewHunt, WaitFor};
 use tallyproof_api::period;
 use tallyproof_api::token::{Role, Token};
 use tallyproof_hunts::{Hosts, Patience, Settle, Terms};
-use tallyproof_ledger::{Changed, Ledger};
+use tallyproof_ledger::{Change, Changed, Ledger};
 use tallyproof_membership::presence::hosts::Snapshot;
 use tallyproof_monitors::destination::{
     Webhook, check_headers, check_secret, check_url, new_secret,
 };
 use tallyproof_overlay::Overlay;
-use tallyproof_protocol::Prompt;
 use tallyproof_protocol::wire::Definitions;
+use tallyproof_protocol::{Prompt, Scope};
 use tallyproof_published::indicators;
 use tallyproof_published::lists::{self, Pinned};
 use tallyproof_question::{Question, lint};
@@ -26,13 +27,13 @@ use tallyproof_serving::deadlines::ledger_deadline;
 use tallyproof_serving::refusal::Refusal;
 use tallyproof_tables as tables;
 use tallyproof_tables::once;
+use tallyproof_tables::places::Places;
 use tokio::time::timeout;
 
 use super::report::{FleetNow, describe};
 use super::shelf::{Loaded, Shelf};
 use super::stored::{Definition, now_s};
 
-/// Hunts that start at the same moment may pass these by a few.
 const MAX_OPEN: usize = 256;
 const MAX_OPEN_PER_ANALYST: usize = 128;
 const MAX_HOSTS_FOR_ALL_FACTS: u64 = 10;
@@ -67,20 +68,16 @@ pub async fn start(
     }
     // A hunt's hosts are fixed at its start, so it would close without those that come back later.
     let outsiders = outsiders.refresh().await?;
-    if outsiders.may_lack_more {
-        let reason = "the registry may lack hosts: see `tallyproof restore status`";
+    if outsiders.may_mislead_a_hunt {
+        let reason =
+            "the ledger may lack hosts, lists or indicators: see `tallyproof restore status`";
         return Err(Refusal::unavailable(reason));
     }
     warnings.extend(outsiders.warning());
     let newest = async { fleet.await_in_force(fleet.current().await.version).await };
     let too_new = |_| Refusal::unavailable("the newest hosts are not in force yet: try again");
     timeout(NEWEST_WITHIN, newest).await.map_err(too_new)?;
-    let mut prompt = Prompt::new(&terms.expression, <_>::default());
-    prompt.options.lists.clone_from(&terms.lists);
-    let lists = lists::for_sweep(ledger, &prompt, ledger_deadline())
-        .await
-        .ok_or_else(lists_are_changing)?;
-    let scope = overlay.scope((prompt.expression, lists), &token.name).await?;
+    let scope = scope((ledger, overlay), &terms, &token.name).await?;
 
     let mut definition = Definition {
         name: name.into(),
@@ -94,6 +91,7 @@ pub async fn start(
         url: format!("{console_url}/#/hunts?name={name}"),
         warnings,
         unregistered: outsiders.turned_away().len() as u64,
+        revised_lists: None,
         closed: None,
         final_counts: None,
         revision: None,
@@ -101,7 +99,6 @@ pub async fn start(
     let (own, role, shelf) = (ledger.clone(), token.role, Arc::clone(shelf));
     let fleet = FleetNow { registry: fleet.current().await, snapshot };
     let change = run_blocking(move || {
-        check_room(&own, &definition.started_by, role)?;
         // These are never asked, so they count as failed.
         let question = Question::compile(&definition.terms.expression).ok();
         let expired = outsiders.expired_in_scope(question.as_ref());
@@ -113,6 +110,7 @@ pub async fn start(
         let select = terms.select.as_ref().map_or(String::new(), |it| format!(", select {it}"));
         let subject = format!("{name} (where {}{select})", terms.expression);
         let change = definition.write(tables::audited(started_by, "hunt.start", &subject));
+        let change = take_place(&own, change, &definition, role)?;
         let change = lists::hold(
             &own,
             change.put(tables::HUNT_HOSTS, &id, tables::pack(&hosts)),
@@ -130,11 +128,35 @@ pub async fn start(
     }
     ledger.sync(ledger_deadline()).await?;
     let saved = Definition::named(ledger, name)?;
-    if_same(saved.ok_or_else(lists_are_changing)?, &new)
+    let raced = || {
+        Refusal::unavailable("its lists have changed, or another hunt took its place: try again")
+    };
+    if_same(saved.ok_or_else(raced)?, &new)
 }
 
-fn lists_are_changing() -> Refusal {
-    Refusal::unavailable("its lists are changing: try again")
+/// The hosts in force that their labels do not rule out.
+pub(crate) async fn scope(
+    (ledger, overlay): (&Ledger, &Overlay),
+    terms: &Terms,
+    asker: &str,
+) -> Result<Scope, Refusal> {
+    let mut prompt = Prompt::new(&terms.expression, <_>::default());
+    prompt.options.lists.clone_from(&terms.lists);
+    let lists = lists::for_sweep(ledger, &prompt, ledger_deadline()).await;
+    let lists = lists.ok_or_else(|| Refusal::unavailable("its lists are changing: try again"))?;
+    overlay.scope((prompt.expression, lists), asker).await
+}
+
+pub(crate) fn check_owner(
+    token: &Token,
+    Definition { name, started_by, .. }: &Definition,
+) -> Result<(), Refusal> {
+    match token.may_act_for(started_by) {
+        true => Ok(()),
+        false => {
+            Err(Refusal::forbidden(format!("only {started_by} or an admin may change {name}")))
+        }
+    }
 }
 
 /// Stopping a closed hunt changes nothing.
@@ -142,12 +164,12 @@ pub async fn stop(ledger: &Ledger, token: &Token, name: &str) -> Result<(), Refu
     loop {
         ledger.sync(ledger_deadline()).await?;
         let hunt = Definition::find(ledger, name).await?;
-        if token.role != Role::Admin && hunt.started_by != token.name {
-            let reason = format!("only {} or an admin may stop {name}", hunt.started_by);
-            return Err(Refusal::forbidden(reason));
-        }
+        check_owner(token, &hunt)?;
         let (because, by) = (ClosedBecause::Stopped, Some(&*token.name));
-        if hunt.closed.is_some() || hunt.close(ledger, because, by).await? != Changed::Conflict {
+        let change = tables::audited(&token.name, "hunt.stop", name);
+        if hunt.closed.is_some()
+            || hunt.close(ledger, change, because, by).await? != Changed::Conflict
+        {
             return Ok(());
         }
     }
@@ -249,16 +271,32 @@ fn if_same(earlier: Definition, new: &NewHunt) -> Result<Started, Refusal> {
     if is_same { Ok(Started::Earlier(earlier.into())) } else { Err(Refusal::conflict(reason)) }
 }
 
-fn check_room(ledger: &Ledger, by: &str, role: Role) -> Result<(), Refusal> {
+fn take_place(
+    ledger: &Ledger,
+    change: Change,
+    new: &Definition,
+    role: Role,
+) -> Result<Change, Refusal> {
+    let places = Places::read(ledger, tables::HUNT_PLACES)?;
     let mut open = Definition::all(ledger)?;
     open.retain(|it| it.closed.is_none());
-    let own = open.iter().filter(|it| role != Role::Admin && it.started_by == by).count();
-    if open.len() >= MAX_OPEN || own >= MAX_OPEN_PER_ANALYST {
-        return Err(Refusal::conflict(format!(
+    let ids = Vec::from_iter(open.iter().map(|it| (it.id(), it.started_by == new.started_by)));
+    let holders = |only_own: bool| {
+        HashSet::from_iter(ids.iter().filter(|it| it.1 || !only_own).map(|it| &it.0.0[..]))
+    };
+    let (id, own) = (new.id().0, format!("of/{}", new.started_by));
+    let change = places.take(change, ("all", MAX_OPEN), &holders(false), &id);
+    let change = match role {
+        Role::Admin => change,
+        _ => {
+            change.and_then(|it| places.take(it, (&own, MAX_OPEN_PER_ANALYST), &holders(true), &id))
+        }
+    };
+    change.ok_or_else(|| {
+        Refusal::conflict(format!(
             "there may be {MAX_OPEN} open hunts, and {MAX_OPEN_PER_ANALYST} for one analyst: stop some"
-        )));
-    }
-    Ok(())
+        ))
+    })
 }
 
 fn check_size(Definition { terms, tags, .. }: &Definition, hosts: &Hosts) -> Result<(), Refusal> {

@@ -9,6 +9,7 @@ use tallyproof_monitors::destination::Webhook;
 use tallyproof_published::lists;
 use tallyproof_serving::deadlines::ledger_deadline;
 use tallyproof_serving::refusal::Refusal;
+use tallyproof_sketch::ListVersion;
 use tallyproof_tables as tables;
 
 use super::calls_end;
@@ -18,7 +19,11 @@ const DELETED_AT_ONCE: usize = 64;
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Definition {
     pub name: String,
+    /// As it started.
     pub terms: Terms,
+    /// Set together with the batch that revises them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub revised_lists: Option<Vec<ListVersion>>,
     pub tags: Tags,
     pub for_s: u32,
     pub wait_for: WaitFor,
@@ -76,13 +81,18 @@ impl Definition {
         self.terms.id()
     }
 
+    /// Those that hosts keep for it.
+    pub fn lists(&self) -> &[ListVersion] {
+        self.revised_lists.as_ref().unwrap_or(&self.terms.lists)
+    }
+
     pub fn ends_s(&self) -> i64 {
         self.terms.started_s + i64::from(self.for_s)
     }
 
     /// It has at least `for_s`, though its start is rounded down.
     pub fn is_overdue(&self, ledger: &Ledger) -> bool {
-        self.ends_s() < now_s(ledger)
+        ledger.has_passed(1000 * (self.ends_s() + 1) as u64)
     }
 
     /// Adds this row to a change, which fails if the row has changed since it was read.
@@ -100,16 +110,16 @@ impl Definition {
         )
     }
 
-    /// `by` is whoever stops it.
+    /// Commits that with `change`. `by` is whoever stops it.
     pub async fn close(
         mut self,
         ledger: &Ledger,
+        change: Change,
         because: ClosedBecause,
         by: Option<&str>,
     ) -> Result<Changed, Refusal> {
         self.closed = Some(Closing { because, at: time(now_s(ledger)), by: by.map(Into::into) });
-        let change = by.map_or_else(Change::new, |by| tables::audited(by, "hunt.stop", &self.name));
-        let change = lists::release(ledger, change, &self.id().to_string(), &self.terms.lists)?;
+        let change = lists::release(ledger, change, &self.id().to_string(), self.lists())?;
         let closed = self.webhook.as_ref().and(self.closed.as_ref());
         let change = calls_end::note_stop(ledger, change, self.id(), closed)?;
         tables::once::commit(ledger, self.write(change)).await

@@ -5,8 +5,9 @@
 use std::collections::BTreeMap;
 
 use roaring::RoaringBitmap;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use tallyproof_registry::{AgentId, Signature};
+use tallyproof_sketch::ListVersion;
 
 use crate::messages::Wait;
 use crate::value::Shape;
@@ -28,6 +29,26 @@ pub struct Batch {
     pub failed: BTreeMap<String, RoaringBitmap>,
     /// Hosts that are pending for a new reason.
     pub waiting: Vec<(AgentId, Wait)>,
+    /// The batches of release 0.3.0 end before this.
+    #[serde(deserialize_with = "unless_ended")]
+    pub followed: Followed,
+}
+
+/// What only a hunt that follows its matches saves.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Followed {
+    /// Those of `matched_again` that have said a no, which has yet to last.
+    pub saying_no: RoaringBitmap,
+    /// Hosts that have come into the hunt's scope.
+    pub joined: RoaringBitmap,
+    /// What each of these hosts has become, by being moved, renamed or reimaged.
+    pub successors: Vec<(AgentId, AgentId)>,
+    /// Hosts answer from these from now on, so no earlier no stands.
+    pub lists: Option<Vec<ListVersion>>,
+}
+
+fn unless_ended<'de, D: Deserializer<'de>>(from: D) -> Result<Followed, D::Error> {
+    Ok(Followed::deserialize(from).unwrap_or_default())
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -24,9 +24,9 @@ pub enum Settle {
     /// It is final, as in a stack, which is about one moment.
     #[default]
     Never,
-    /// It counts, and is checked for [`USUAL_SETTLE_S`] if the hunt stays open.
+    /// It counts as unsure, and the hunt stays open until the host has run for [`USUAL_SETTLE_S`].
     WhileOpen,
-    /// The hunt stays open until the host has run for so many seconds. If the host has returned since
+    /// The same for so many seconds. But if the host has returned since
     /// the hunt began, its no does not count before that.
     After(u32),
 }
@@ -34,6 +34,7 @@ pub enum Settle {
 /// What the queriers know of a host as it answers. Times are in Unix seconds.
 #[derive(Clone, Copy, Default)]
 pub struct Standing {
+    /// When it was asked, which may be long before its answer is read.
     pub now_s: i64,
     pub on_since_s: i64,
     /// Another machine may be the host, so its no proves nothing.
@@ -45,12 +46,15 @@ impl Settle {
 
     /// `None` once it has.
     pub(crate) fn settles_at_s(self, host: Standing) -> Option<i64> {
-        let settle_s = match self {
-            Self::Never => return None,
-            Self::WhileOpen => USUAL_SETTLE_S,
-            Self::After(seconds) => seconds,
-        };
-        Some(host.on_since_s + i64::from(settle_s)).filter(|&it| host.now_s < it)
+        Some(host.on_since_s + self.seconds()?).filter(|&it| host.now_s < it)
+    }
+
+    pub(crate) fn seconds(self) -> Option<i64> {
+        match self {
+            Self::Never => None,
+            Self::WhileOpen => Some(USUAL_SETTLE_S.into()),
+            Self::After(seconds) => Some(seconds.into()),
+        }
     }
 
     pub(crate) fn is_awaited(self) -> bool {

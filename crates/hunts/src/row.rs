@@ -28,6 +28,25 @@ pub struct Row {
     pub hidden: Vec<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub proof: Option<Proof>,
+    /// How its machine stands in the hunt now. No signature covers it.
+    #[serde(default)]
+    pub state: RowState,
+    /// The machine's name now, if that is another.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub renamed_to: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RowState {
+    #[default]
+    Matched,
+    /// It has since said no.
+    Cleared,
+    /// It was excused, or has failed since its no.
+    Failed,
+    /// It said no, and is being asked again.
+    Pending,
 }
 
 /// With the registry, all that it takes to check one row by itself.
@@ -50,6 +69,10 @@ impl Row {
             return Err("the registry has another host, store or region for its agent");
         }
         let value = match canonical(self.value.get()).ok_or("its value is nested too deeply")? {
+            // Readers differ on which of the two they take.
+            json if members(&json) != members(self.value.get()) => {
+                return Err("its value has a key twice");
+            }
             json if hunt.select.is_some() && self.error.is_none() => {
                 json + if self.partial { AND_MORE } else { "" }
             }
@@ -61,4 +84,10 @@ impl Row {
             false => Err("its host did not sign this match with this value"),
         }
     }
+}
+
+/// How many members all the objects of some valid JSON have.
+fn members(json: &str) -> usize {
+    let unescaped = json.replace(r"\\", "").replace(r#"\""#, "");
+    unescaped.split('"').step_by(2).map(|it| it.matches(':').count()).sum()
 }

@@ -49,6 +49,11 @@ impl Terms {
         Bytes::truncated(&self.digest())
     }
 
+    /// Whether these are terms of one hunt, whose lists may have been revised between them.
+    pub fn is_same_hunt(&self, other: &Self) -> bool {
+        Self { lists: other.lists.clone(), ..self.clone() } == *other
+    }
+
     /// What a host signs to say that it matches. `value` is canonical JSON, or empty if it gave none.
     pub fn signed_bytes(&self, agent: AgentId, value: &str) -> Vec<u8> {
         let (agent, value) = (agent.0.to_be_bytes(), Sha256::digest(value));

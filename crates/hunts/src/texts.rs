@@ -53,7 +53,7 @@ impl Texts {
         held.map(|(text, holders)| (holders.count.into(), &**text))
     }
 
-    /// Of the hosts that have an element, the first to have answered.
+    /// Of the hosts that have an element, the first to have answered. Those that lose it leave gaps.
     pub fn first_holders(&self, text: &str) -> &[AgentId] {
         self.all.get(text).map_or(&[], |it| &it.first)
     }
@@ -87,17 +87,21 @@ impl Texts {
                 && holders.last.replace(agent) != Some(agent)
             {
                 holders.count += 1;
-                if holders.count as usize <= HOSTS_PER_VALUE {
+                if holders.first.len() < HOSTS_PER_VALUE {
                     holders.first.push(agent);
                 }
             }
         }
     }
 
-    /// Counts just these hosts from now on.
-    pub(crate) fn set_holders<'a>(&mut self, held: impl Iterator<Item = (AgentId, &'a [u32])>) {
-        self.all.values_mut().for_each(|it| *it = Holders::default());
-        held.for_each(|(agent, elements)| self.add_holder(agent, elements));
+    /// The reverse of [`Self::add_holder`], for elements that are all different.
+    pub(crate) fn remove_holder(&mut self, agent: AgentId, elements: &[u32]) {
+        for &number in elements {
+            if let Some((_, holders)) = self.all.get_index_mut(number as usize) {
+                (holders.count, holders.last) = (holders.count - 1, None);
+                holders.first.retain(|it| *it != agent);
+            }
+        }
     }
 
     /// Works out the value that a host has sent, or else what the host must spell out.

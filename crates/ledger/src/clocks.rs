@@ -9,9 +9,13 @@ use crate::NodeId;
 /// Surveys come more often than this.
 const FRESH: Duration = Duration::from_secs(3);
 
-/// What each other querier's clock last said.
 #[derive(Default)]
-pub struct Clocks(Mutex<BTreeMap<NodeId, Reading>>);
+pub struct Clocks {
+    /// What each other querier's clock last said.
+    readings: Mutex<BTreeMap<NodeId, Reading>>,
+    /// What a majority of them had passed in the last survey, if so many replied, and when that was.
+    passed: Mutex<Option<(u64, Instant)>>,
+}
 
 struct Reading {
     unix_ms: u64,
@@ -32,6 +36,19 @@ impl Clocks {
         all[all.len() / 2]
     }
 
+    /// Takes all the clocks that one survey has read.
+    pub fn note_survey(&self, mut clocks_ms: Vec<u64>, majority: usize) {
+        clocks_ms.sort_unstable();
+        let passed = clocks_ms.into_iter().nth_back(majority - 1).map(|it| (it, Instant::now()));
+        *self.passed.lock().expect("no panic under this lock") = passed;
+    }
+
+    /// The latest time that a majority of all the clocks have passed.
+    pub fn passed_ms(&self) -> Option<u64> {
+        let (unix_ms, at) = (*self.passed.lock().expect("no panic under this lock"))?;
+        Some(unix_ms.saturating_add(at.elapsed().as_millis() as u64))
+    }
+
     /// How many were read lately, counting our own. The wall clock must say so too, since only that
     /// shows that the machine was suspended.
     pub fn fresh(&self, own_ms: u64) -> usize {
@@ -41,7 +58,7 @@ impl Clocks {
     }
 
     fn readings(&self) -> MutexGuard<'_, BTreeMap<NodeId, Reading>> {
-        self.0.lock().expect("no panic under this lock")
+        self.readings.lock().expect("no panic under this lock")
     }
 }
 
@@ -56,6 +73,18 @@ mod tests {
         let clocks = Clocks::default();
         clocks.note(2, 3_600_000, 0);
         assert_eq!(clocks.median_ms(0), 0, "one clock has moved the time");
+    }
+
+    #[test]
+    fn a_minority_of_clocks_cannot_move_the_time_that_has_passed() {
+        let passed = |minutes: &[u64]| {
+            let clocks = Clocks::default();
+            clocks.note_survey(minutes.iter().map(|it| it * 60_000).collect(), 3);
+            clocks.passed_ms().map(|it| it / 60_000)
+        };
+        assert_eq!(passed(&[9000, 100, 9000, 101, 102]), Some(102));
+        assert_eq!(passed(&[9000, 100, 9000, 101]), Some(101));
+        assert_eq!(passed(&[9000, 9000]), None);
     }
 
     #[test]

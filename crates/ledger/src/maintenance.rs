@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
@@ -13,7 +13,7 @@ use crate::config::STORE;
 use crate::consensus::Command;
 use crate::node::Node;
 use crate::peers::{ADDRESSES, AddressBook};
-use crate::retention::{oldest_kept_ms, retention_ms};
+use crate::retention::{expiry_clock_ms, oldest_kept_ms, retention_ms};
 use crate::store::{Fault, Store, Sweeper, View};
 use crate::{Scan, Unavailable, kinship, recovery, salvage};
 
@@ -50,8 +50,7 @@ async fn tidy(node: &Node, store: &Arc<Store>) -> Result<Infallible, Fault> {
             return Err(Fault::Disk("the store has been deleted".into()));
         }
         node.peers.remember().await.map_err(|error| Fault::Disk(error.to_string()))?;
-        let now_ms = node.clocks.median_ms(node.config.unix_ms());
-        let now_ms = if node.config.holds_answers.load(SeqCst) { 0 } else { now_ms };
+        let now_ms = expiry_clock_ms(node).unwrap_or(0);
         store.run(move |store| store.tidy_dropped(oldest_kept_ms(&store.view()?, now_ms)?)).await?;
         sweeper = store
             .run(move |store| store.retire_journals().and_then(|()| sweeper.step(store)))
@@ -76,12 +75,11 @@ async fn keep_in_touch(node: &Node) -> Infallible {
         }
         node.leader_lacks_copies.store(lacks_copies, Relaxed);
         clocks_ms.push(node.config.unix_ms());
+        node.clocks.note_survey(clocks_ms, node.config.majority());
         // Followers compare their lines now, so that an election need not wait for it.
         join_all(in_touch.into_iter().map(|id| kinship::check(node, id))).await;
-        // A change that is still to be repeated may keep answers for longer.
-        if (node.leads() && node.is_caught_up())
-            && !node.config.holds_answers.load(SeqCst)
-            && let Some(now_ms) = agreed_time_ms(clocks_ms, node.config.majority())
+        if node.leads()
+            && let Some(now_ms) = expiry_clock_ms(node)
             && let Err(reason) = expire(node, now_ms).await
         {
             tracing::warn!(%reason, "cannot delete expired answers");
@@ -98,13 +96,6 @@ async fn finish_as_leader(node: &Node) -> Infallible {
             _ = tokio::time::timeout(3 * ROUND, node.mark_stragglers()).await;
         }
     }
-}
-
-/// The latest time that a majority of the clocks have passed, so that one clock that jumps forward
-/// deletes nothing.
-fn agreed_time_ms(mut clocks_ms: Vec<u64>, majority: usize) -> Option<u64> {
-    clocks_ms.sort_unstable();
-    clocks_ms.into_iter().nth_back(majority - 1)
 }
 
 async fn expire(node: &Node, now_ms: u64) -> Result<(), Unavailable> {
@@ -152,16 +143,5 @@ async fn scrub_indexes(store: &Arc<Store>) -> Result<Infallible, Fault> {
         let next = store.run(move |store| store.view()?.check_some(&after)).await?;
         sleep(if next.is_some() { SCRUB_PAUSE } else { SCRUB_REST }).await;
         after = next.unwrap_or(vec![0]);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_minority_of_clocks_cannot_move_the_agreed_time_forward() {
-        assert_eq!(agreed_time_ms(vec![9000, 100, 9000, 101, 102], 3), Some(102));
-        assert_eq!(agreed_time_ms(vec![9000, 9000], 3), None);
     }
 }

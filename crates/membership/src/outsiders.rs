@@ -57,6 +57,8 @@ pub struct Known {
     pub turned_away: Arc<Vec<Applicant>>,
     /// Whether the ledger may have forgotten any number of others.
     pub may_lack_more: bool,
+    /// The same, unless a restore has brought back all but some hunts.
+    pub may_mislead_a_hunt: bool,
     was_restored: bool,
     /// When it was last restored or rolled back, in Unix seconds, or 0.
     restored_at_s: i64,
@@ -69,6 +71,7 @@ struct Sources {
     revisions: [Revision; 4],
     registry_version: u32,
     is_restore_unfinished: bool,
+    lacks_only_hunts: bool,
     awaits_a_keeper: bool,
 }
 
@@ -108,14 +111,23 @@ impl Outsiders {
             let gate = Gate::read(ledger)?;
             let is_restore_unfinished = gate.restore.is_some();
             let awaits_a_keeper = !gate.word.holds && !is_restore_unfinished;
-            let sources =
-                Sources { revisions, registry_version, is_restore_unfinished, awaits_a_keeper };
+            let lacks_only_hunts =
+                gate.word.holds && gate.restore.is_some_and(|it| it.lacks_only_hunts);
+            let sources = Sources {
+                revisions,
+                registry_version,
+                is_restore_unfinished,
+                lacks_only_hunts,
+                awaits_a_keeper,
+            };
             if let Some(known) = known.borrow().clone().filter(|it| it.sources == sources) {
                 return Ok((known, None));
             }
             let progress = expired.refresh(ledger, fleet)?;
             let turned_away = turned_away::missing(ledger, fleet, expired)?.into();
-            let may_lack_more = !gate.is_open() || turned_away::has_overflowed(ledger)?;
+            let has_overflowed = turned_away::has_overflowed(ledger)?;
+            let may_lack_more = !gate.is_open() || has_overflowed;
+            let may_mislead_a_hunt = may_lack_more && !lacks_only_hunts || has_overflowed;
             let was_restored = last_restore(ledger)?.is_some();
             let restores = ledger.scan(RESTORES, Scan::default())?;
             let restored_at_s = restores.iter().flat_map(tables::decode).max().unwrap_or(0);
@@ -126,6 +138,7 @@ impl Outsiders {
                     expired,
                     turned_away,
                     may_lack_more,
+                    may_mislead_a_hunt,
                     was_restored,
                     restored_at_s,
                     sources,

@@ -1,14 +1,14 @@
 //! Who may change a monitor, and how many each owner may have.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 
-use rand::seq::IteratorRandom;
 use tallyproof_access::sign_on;
 use tallyproof_access::tokens::TokenStore;
 use tallyproof_api::monitor::NewMonitor;
 use tallyproof_api::token::{Role, Token};
-use tallyproof_ledger::{Change, Ledger, Scan};
+use tallyproof_ledger::{Change, Ledger};
 use tallyproof_serving::refusal::Refusal;
+use tallyproof_tables::places::Places;
 use tallyproof_tables::{self as tables, MONITOR_QUOTA};
 
 use super::stored::{DEFINITIONS, Definition};
@@ -65,26 +65,13 @@ pub fn take_place(
     new: &Definition,
     change: Change,
 ) -> Result<Change, Refusal> {
-    // In this order, a monitor that is being made cannot leave its place looking free at its new revision.
-    let rows = ledger.scan(MONITOR_QUOTA, Scan::default())?;
-    let places = HashMap::<_, _>::from_iter(rows.iter().map(|it| (&*it.key, it)));
+    let places = Places::read(ledger, MONITOR_QUOTA)?;
     let all: Vec<Definition> = tables::all(ledger, DEFINITIONS)?;
     let everyones = HashSet::from_iter(all.iter().map(|it| it.id.as_bytes()));
     let owned = all.iter().filter(|it| by.is(it.owner()));
     let its_own = HashSet::from_iter(owned.map(|it| it.id.as_bytes()));
-    // Places are numbered rows that name their monitors. Racing requests each expect one of the first
-    // `left` that are free. So they seldom meet, and no more than that many succeed.
-    let take = |change: Change, pool: &str, holders: &HashSet<&[u8]>, limit: usize| {
-        let is_free =
-            |key: &String| places.get(&**key).is_none_or(|it| !holders.contains(&*it.value));
-        let free = (0..).map(|number| format!("{pool}/{number}")).filter(is_free);
-        let key = free.take(limit - holders.len()).choose(&mut rand::rng()).expect("one is left");
-        let revision = places.get(&*key).map(|it| it.revision);
-        change.expect(MONITOR_QUOTA, &key, revision).put(
-            MONITOR_QUOTA,
-            &key,
-            new.id.clone().into_bytes(),
-        )
+    let take = |change, pool: &str, holders, limit| {
+        places.take(change, (pool, limit), holders, new.id.as_bytes()).expect("one is left")
     };
     let (total, own, is_admin) = (all.len(), its_own.len(), by.role == Role::Admin);
     let problem = if total >= MAX_MONITORS {

@@ -14,8 +14,8 @@ use tallyproof_membership::keys::{self, Salted};
 use tallyproof_membership::registry::Numbered;
 use tallyproof_registry::{AgentId, Amendment, Edit, PublicKey, RelayId};
 use tallyproof_tables::{
-    self as tables, AMENDMENTS, AUDIT, AfterDamage, AuditEntry, BARS, HARDWARE, KEYS, OPERATOR,
-    PENDING, REPEATED, RESULTS, SESSIONS, SNAPSHOTS, SUBJECTS, TOKEN_USES, TOKENS,
+    self as tables, AMENDMENTS, AUDIT, AfterDamage, AuditEntry, BARS, HARDWARE, HUNT_BATCHES, KEYS,
+    OPERATOR, PENDING, REPEATED, RESULTS, SESSIONS, SNAPSHOTS, SUBJECTS, TOKEN_USES, TOKENS,
 };
 
 const SETTINGS_CHANGE: &str = "settings.change";
@@ -40,6 +40,7 @@ pub fn judge(write: &LaterWrite) -> Replay {
         (AUDIT, row) if !is_of_a_version => {
             read(row).and_then(audited_removal).unwrap_or(Replay::Along)
         }
+        (HUNT_BATCHES, Some(_)) if !follows_its_batch(write) => Replay::Never,
         // Later changes in the log expect these rows.
         (RESULTS | SUBJECTS, _) if write.is_logged => Replay::Along,
         (RESULTS | SUBJECTS, _) => Replay::Needless,
@@ -59,11 +60,21 @@ fn as_declared(fate: AfterDamage, write: &LaterWrite) -> Replay {
     if is_made { Replay::IfUnchanged } else { Replay::Never }
 }
 
+/// A hunt's batch means nothing without those before it.
+fn follows_its_batch(write: &LaterWrite) -> bool {
+    let before = write.key.and_then(tallyproof_hunting::batches::key_before);
+    before.is_none_or(|key| (write.look_up)(HUNT_BATCHES.name(), Some(&key)).is_some())
+}
+
 /// Its line in the audit log, unless it is made good in another way.
 pub fn describe(write: &LaterWrite) -> Option<String> {
     if write.table == PENDING.name() && write.is_last {
         let Pending { by, action, subject, .. } = read(write.value)?;
         return removal_for(&action).is_none().then(|| format!("waiting: {by} {action} {subject}"));
+    }
+    if write.table == HUNT_BATCHES.name() && write.value.is_some() {
+        let key = write.key?;
+        return Some(format!("a hunt's answers ({key}): start it again, unless it is still open"));
     }
     let AuditEntry { at, by, action, subject } =
         read(write.value.filter(|_| write.table == AUDIT.name()))?;

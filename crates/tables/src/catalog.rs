@@ -157,10 +157,13 @@ tables! {
     HUNTS = "hunts", Lost, WithItsChange;
     /// An empty row for each open hunt that waits for hosts to return, by its name.
     OPEN_HUNTS = "open-hunts", Named("hunt"), WithItsChange;
-    /// The hosts that were in its scope when it started, packed, by its ID.
+    /// The hosts that were in its scope when it started, packed, by its ID. Once it has closed, also the
+    /// pending ones by their reasons.
     HUNT_HOSTS = "hunt-hosts", Lost, WithItsChange;
     /// Its answers, packed, by its ID and their number. No number is left out, and no row changes.
-    HUNT_BATCHES = "hunt-batches", Lost, Dropped;
+    HUNT_BATCHES = "hunt-batches", Lost, ByItself;
+    /// The places that open hunts take. See [`super::places`].
+    HUNT_PLACES = "hunt-places", Lost, WithItsChange;
     /// How far its webhook has got, by its ID.
     HUNT_WEBHOOKS = "hunt-webhooks", Lost, Dropped;
     /// By its ID, if an admin has ended its calls. See [`tallyproof_hunting::calls_end`].
@@ -168,7 +171,7 @@ tables! {
     /// An empty row for each hunt that has expired and still has batches, by its ID.
     EXPIRED_HUNTS = "expired-hunts", Lost, WithItsChange;
     /// All hunts' events, in one order.
-    HUNT_MATCH_LOG = "hunt-match-log", Lost, Dropped;
+    HUNT_MATCH_LOG = "hunt-match-log", Lost, ByItself;
     /// Each monitor's definition, by its name. See [`tallyproof_monitors::stored`].
     DEFINITIONS = "monitors", Kept, WithItsChange;
     /// Each monitor's state, by its name.

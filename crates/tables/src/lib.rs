@@ -4,6 +4,7 @@ pub mod backups;
 mod catalog;
 mod fate;
 pub mod once;
+pub mod places;
 
 use jiff::Timestamp;
 use miniz_oxide::deflate::compress_to_vec_zlib;

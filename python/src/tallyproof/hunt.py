@@ -19,7 +19,6 @@ WhyPending = Literal[
 
 # A querier may fail while a hunt is awaited, and the others elect a leader.
 RETRY_FOR_S = 15.0
-MOST_UNHEARD_PERCENT = 2
 
 
 class Hunt(Result):
@@ -52,8 +51,7 @@ class Hunt(Result):
         closed, answered = self.raw["closed"], self.count.at_least + self.not_matched
         if not closed or closed["because"] in ("time_up", "stopped") or answered <= self.without_value:
             return 4
-        hosts = answered + self.failed + self.pending
-        return 3 if 100 * self.raw["pending_running"] > MOST_UNHEARD_PERCENT * hosts else 0
+        return 3 if self.raw["too_many_silent"] else 0
 
     def refreshed(self) -> "Hunt":
         """The hunt as it stands now."""
@@ -99,14 +97,13 @@ class Hunt(Result):
         )
 
     def rows(self) -> Listing[Row]:
-        """Each match that `count` has, with its whole value. `verify_rows` checks the first 512, which are signed."""
+        """Each host that has matched, with its value then and its `state` now. The first 512 are signed."""
         rows: list[Row] = []
-        matched = self.count.at_least
-        end = self.raw["ever_matched"]  # A cleared host keeps its position, and has no row.
+        end = self.raw["ever_matched"]
         for after in range(0, end, PAGE):
             path = route("hunts", self.name, "rows", after=after, limit=min(PAGE, end - after))
             rows += self._transport.get(path).read_lines(Row)
-        return Listing(tuple(rows), self.count.doubt or (OUT_OF_DATE if len(rows) < matched else None))
+        return Listing(tuple(rows), self.count.doubt or (OUT_OF_DATE if len(rows) < end else None))
 
     def __str__(self) -> str:
         parts = [(it["count"], f"pending: {it['words']}") for it in self.raw["pending_why"]]

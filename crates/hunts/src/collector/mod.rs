@@ -12,7 +12,7 @@ use tallyproof_protocol::{Outbox, Time};
 use tallyproof_registry::{AgentId, StoreId};
 
 use self::line::Line;
-use self::talk::Talk;
+use self::talk::{Moment, Talk};
 use crate::messages::{Answer, Ask, Piece, Request};
 use crate::results::Taken;
 use crate::terms::HuntId;
@@ -41,8 +41,11 @@ pub trait Book {
     /// What the host still owes.
     fn asks(&self, agent: AgentId) -> impl Iterator<Item = (HuntId, Ask)>;
 
-    /// Takes an answer from this run of the host's agent.
-    fn take(&self, agent: AgentId, run: u32, answer: Answer) -> Taken;
+    /// The Unix time by the queriers' clocks. It may be a little old.
+    fn now_s(&self) -> i64;
+
+    /// Takes an answer from this run of the host's agent, which was asked no earlier than `asked_s`.
+    fn take(&self, agent: AgentId, run: u32, asked_s: i64, answer: Answer) -> Taken;
 }
 
 /// A host that owes an answer, and may be running.
@@ -109,6 +112,7 @@ impl Collector {
 
     /// Sends the requests that are due, as far as the rates allow. Call it every few milliseconds.
     pub fn send(&mut self, now: Time, book: &impl Book, out: &mut Outbox) {
+        let moment = Moment { sent_ms: self.origin_ms() + now.micros / 1000, unix_s: book.now_s() };
         let doublings = (now - self.slowed_at).div_duration_f64(DOUBLES_EVERY);
         let rate = (FIRST_RATE * doublings.exp2()).min(self.full_rate);
         let step = (now - std::mem::replace(&mut self.sent_at, now)).min(LONGEST_STEP);
@@ -127,9 +131,9 @@ impl Collector {
                     let Some(talk) = self.talks.get_mut(&agent).filter(|it| it.due == due) else {
                         continue;
                     };
-                    match book.key(agent).zip(talk.want(book.asks(agent))) {
+                    match book.key(agent).zip(talk.want(moment, book.asks(agent))) {
                         Some((key, want)) => {
-                            let (copies, sent_ms) = (talk.reply_copies(), now.micros / 1000);
+                            let (copies, sent_ms) = (talk.reply_copies(), moment.sent_ms);
                             let request = Request { collector: self.id, sent_ms, copies, want };
                             let mut bytes = 0;
                             out.write(talk.address, talk.request_copies(), |to| {
@@ -153,16 +157,24 @@ impl Collector {
     /// Takes any datagram. Returns `None` if it was ignored.
     pub fn receive(&mut self, now: Time, datagram: &[u8], book: &impl Book) -> Option<()> {
         let frame = Frame::parse(datagram).filter(|it| it.kind == Kind::HuntReply)?;
-        let agent = AgentId(frame.id);
+        let (agent, origin_ms) = (AgentId(frame.id), self.origin_ms());
         let talk = self.talks.get_mut(&agent)?;
         let piece: Piece = book.key(agent)?.open_secret(frame)?;
         let (line, echo_ms) = (self.lines.get_mut(&talk.store)?, piece.echo_ms);
         let first_bytes = line::first_bytes(&piece, datagram.len());
-        let has_all_asked = talk.take(piece, |run, answer| book.take(agent, run, answer))?;
-        line.hear(now, agent, Time { micros: echo_ms.saturating_mul(1000) }, first_bytes);
+        let take = |run, asked_s, answer| book.take(agent, run, asked_s, answer);
+        let has_all_asked = talk.take(origin_ms + now.micros / 1000, piece, take)?;
+        let sent_at = Time { micros: echo_ms.saturating_sub(origin_ms) * 1000 };
+        line.hear(now, agent, sent_at, first_bytes);
         if has_all_asked {
             line.schedule(agent, talk, now + talk.pause());
         }
         Some(())
+    }
+
+    /// Where its requests' times begin. A reply echoes only the time, so no reply to another collector
+    /// fits a request of this one.
+    fn origin_ms(&self) -> u64 {
+        u64::from(self.id) << 9
     }
 }

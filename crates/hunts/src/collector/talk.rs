@@ -34,8 +34,18 @@ pub struct Talk {
     fruitless: u8,
     pieces: u16,
     phase: Phase,
+    /// When the first of the requests that are now open was sent.
+    opened: Moment,
     /// The hunts whose last answer was not the host's last word.
     unsettled: Vec<(HuntId, Unsettled)>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Moment {
+    /// As a request has it, and its reply echoes it.
+    pub sent_ms: u64,
+    /// By the queriers' clocks.
+    pub unix_s: i64,
 }
 
 enum Phase {
@@ -72,6 +82,7 @@ impl Talk {
             fruitless: 0,
             pieces: 0,
             phase: Phase::Ready,
+            opened: Moment::default(),
             unsettled: Vec::new(),
         }
     }
@@ -114,7 +125,7 @@ impl Talk {
     }
 
     /// What to request next, of a host that `owes` these. `None` if there is nothing to ask for now.
-    pub fn want(&mut self, owes: impl Iterator<Item = (HuntId, Ask)>) -> Option<Want> {
+    pub fn want(&mut self, now: Moment, owes: impl Iterator<Item = (HuntId, Ask)>) -> Option<Want> {
         if !self.is_silent()
             && let Phase::Fetching(_, assembly) = &mut self.phase
         {
@@ -144,6 +155,9 @@ impl Talk {
             first.get_or_insert(hunt);
             asks.push(ask);
         }
+        if !matches!(self.phase, Phase::Asked(_)) {
+            self.opened = now;
+        }
         self.phase = Phase::Asked(first?);
         Some(Want::Answers(asks))
     }
@@ -154,10 +168,16 @@ impl Talk {
         self.unsettled.drain(..).any(|it| matches!(it.1, Unsettled::Later))
     }
 
-    /// Takes a piece, and hands over the answers once they are whole. Returns whether the last request
-    /// has brought all that it will, or `None` if the piece is not wanted.
-    pub fn take(&mut self, piece: Piece, take: impl Fn(u32, Answer) -> Taken) -> Option<bool> {
-        let Piece { reply, index, count, bytes, .. } = piece;
+    /// Takes a piece, and hands over the answers once they are whole, with when they were asked for.
+    /// Returns whether the last request has brought all that it will, or `None` if the piece is not wanted.
+    pub fn take(
+        &mut self,
+        now_ms: u64,
+        piece: Piece,
+        take: impl Fn(u32, i64, Answer) -> Taken,
+    ) -> Option<bool> {
+        let Piece { echo_ms, reply, index, count, bytes } = piece;
+        (self.opened.sent_ms..=now_ms).contains(&echo_ms).then_some(())?;
         (index < count && usize::from(count) <= MAX_REPLY_BYTES.div_ceil(PIECE_BYTES))
             .then_some(())?;
         self.pieces = self.pieces.saturating_add(1);
@@ -188,7 +208,7 @@ impl Talk {
             Phase::Probed | Phase::Fetching(..) => return None,
         };
         let Reply { run, answers } = Reply::unpack(&whole).unwrap_or_default();
-        // A copy of an earlier reply, or nonsense. Either way the request is still open.
+        // A reply to an earlier try, which had other asks, or nonsense. Either way the request is still open.
         if answers.first().is_none_or(|it| it.hunt != first) {
             self.phase = Phase::Asked(first);
             return None;
@@ -197,7 +217,7 @@ impl Talk {
         for answer in answers.into_iter().take(MAX_ASKS) {
             let hunt = answer.hunt;
             let has_spelled = self.unsettled.extract_if(.., |it| it.0 == hunt).count() > 0;
-            self.unsettled.extend(match take(run, answer) {
+            self.unsettled.extend(match take(run, self.opened.unix_s, answer) {
                 Taken::Done => None,
                 Taken::Later => Some((hunt, Unsettled::Later)),
                 // Its facts may change faster than it can be asked.

@@ -3,6 +3,7 @@
 //! Any querier may draft the next batch. Only one draft can take that number in the ledger, and it
 //! moves each of its hosts from one state to another. So no host is counted twice.
 
+mod following;
 mod taking;
 
 use std::collections::{BTreeMap, HashMap};
@@ -11,11 +12,12 @@ use indexmap::IndexSet;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use tallyproof_registry::{AgentId, PublicKey};
+use tallyproof_sketch::ListVersion;
 
 use crate::batch::{Batch, Kept, Match};
 use crate::messages::{Outcome, Spell, Wait};
 use crate::patience::Patience;
-use crate::terms::Terms;
+use crate::terms::{HuntId, Tags, Terms};
 use crate::texts::{Element, Texts};
 use crate::value::Shape;
 
@@ -64,10 +66,11 @@ pub enum Taken {
 
 /// The public fields show only what has been saved.
 pub struct Results {
+    /// With the lists that hosts answer from now.
     pub terms: Terms,
     pub patience: Patience,
     pub matched: RoaringBitmap,
-    /// These have a row each, though some have since said no or left the fleet.
+    /// These have a row, or are the successors of hosts that have, though some no longer match.
     pub ever_matched: RoaringBitmap,
     pub not_matched: RoaringBitmap,
     /// Those of `not_matched` that had only just started.
@@ -88,17 +91,28 @@ pub struct Results {
     /// How many of the values are lists, and how many are not.
     pub lists: usize,
     pub singles: usize,
+    /// How many hosts it had at its start.
+    pub started_with: u64,
+    tags: Tags,
+    /// The ID of `terms`, and their bytes as hosts are sent them.
+    asked: (HuntId, Vec<u8>),
+    /// The lists that were replaced, each with the number of the batch that did so.
+    earlier_lists: Vec<(usize, Vec<ListVersion>)>,
+    /// The matches that have said nothing but no since this time.
+    saying_no: HashMap<AgentId, i64>,
+    /// What each host that has matched has become.
+    successors: HashMap<AgentId, AgentId>,
     /// How many reasons each waiting host has given.
     reasons: HashMap<AgentId, u8>,
     /// For each batch, how many rows there are after it.
     rows: Vec<u64>,
-    /// Each match's elements, if matches can end.
-    held: Vec<(AgentId, Vec<u32>)>,
+    /// Each match's different elements, in order, if matches can end.
+    held: BTreeMap<AgentId, Box<[u32]>>,
     /// The hosts that are not to be asked again before this time. Each querier has its own.
     rests: HashMap<AgentId, i64>,
     elements: usize,
     unsaved: BTreeMap<AgentId, Outcome<Kept<Element>>>,
-    /// Of the hosts whose no is unsaved.
+    /// Of the hosts whose no is unsaved, those whose no is not their last word.
     unsaved_unsettled: RoaringBitmap,
     unsaved_weight: usize,
 }
@@ -124,11 +138,17 @@ impl Limits {
 }
 
 impl Results {
-    pub fn new(terms: Terms, patience: Patience, hosts: RoaringBitmap) -> Self {
+    pub fn new(terms: Terms, tags: Tags, patience: Patience, hosts: RoaringBitmap) -> Self {
         let (matched, ever_matched, not_matched, unsettled, failed, waiting) = Default::default();
         let (texts, failures, without_value, partial, history) = Default::default();
         let (reasons, rows, held, rests, unsaved, unsaved_unsettled) = Default::default();
         Self {
+            started_with: hosts.len(),
+            asked: following::asked(&terms, &tags),
+            tags,
+            earlier_lists: Vec::new(),
+            saying_no: HashMap::new(),
+            successors: HashMap::new(),
             terms,
             patience,
             matched,
@@ -168,6 +188,11 @@ impl Results {
         self.history.len()
     }
 
+    /// How many matches have been saved. None is ever replaced.
+    pub fn row_count(&self) -> u64 {
+        self.rows.last().copied().unwrap_or(0)
+    }
+
     pub fn has_unsaved(&self) -> bool {
         !self.unsaved.is_empty()
     }
@@ -192,6 +217,12 @@ impl Results {
         (self.unsaved, self.unsaved_unsettled, self.unsaved_weight) = Default::default();
     }
 
+    /// It is dated no earlier than the last.
+    pub fn empty_batch(&self, at_s: i64) -> Batch {
+        let at_s = at_s.max(self.history.last().map_or(self.terms.started_s, |it| it.0));
+        Batch { at_s, ..Batch::default() }
+    }
+
     /// The next batch, with some or all of the unsaved answers. They stay until it has been added, so a
     /// draft that loses its race loses nothing. `key_of` gives a host's public key.
     pub fn draft(
@@ -206,13 +237,18 @@ impl Results {
             elements: limits.elements.saturating_sub(self.elements),
         };
         let mut draft = Draft { saved: &self.texts, texts: IndexSet::new(), room };
-        let at_s = at_s.max(self.history.last().map_or(self.terms.started_s, |it| it.0));
-        let (mut batch, mut signed, mut total) =
-            (Batch { at_s, ..Batch::default() }, self.signed, 0);
+        let (mut batch, mut signed, mut total) = (self.empty_batch(at_s), self.signed, 0);
         for (&agent, outcome) in &self.unsaved {
             match outcome {
+                Outcome::NoMatch
+                    if self.matched.contains(agent.0)
+                        && self.unsaved_unsettled.contains(agent.0) =>
+                {
+                    batch.matched_again.insert(agent.0);
+                    batch.followed.saying_no.insert(agent.0);
+                }
                 Outcome::NoMatch => _ = batch.not_matched.insert(agent.0),
-                Outcome::Match(..) | Outcome::Waiting(_) if self.ever_matched.contains(agent.0) => {
+                Outcome::Match(..) if self.ever_matched.contains(agent.0) => {
                     batch.matched_again.insert(agent.0);
                 }
                 Outcome::Failed(cause) => {
@@ -242,23 +278,26 @@ impl Results {
 
     /// Takes the batch that was saved as [`Self::next_batch`].
     pub fn add(&mut self, batch: Batch) {
-        let Batch { at_s, texts, matches, not_matched, unsettled, matched_again, failed, waiting } =
-            batch;
+        let Batch {
+            at_s,
+            texts,
+            matches,
+            not_matched,
+            unsettled,
+            matched_again,
+            failed,
+            waiting,
+            followed,
+        } = batch;
         texts.into_iter().for_each(|it| self.texts.push(&self.terms, it));
         let matched = RoaringBitmap::from_iter(matches.iter().map(|it| it.agent.0)) | matched_again;
         let answered = failed.values().fold(&matched | &not_matched, |all, it| all | it);
         let pending = RoaringBitmap::from_iter(waiting.iter().map(|it| it.0.0));
-        let moved = &answered | &pending;
-        let has_changed_a_match = !moved.is_disjoint(&self.ever_matched);
-        let states =
-            [&mut self.matched, &mut self.not_matched, &mut self.unsettled, &mut self.failed];
-        for state in states.into_iter().chain(self.failures.values_mut()) {
-            *state -= &moved;
-        }
-        self.pending -= &answered;
+        let (rows, said_no) =
+            (self.row_count() + matches.len() as u64, &not_matched | &followed.saying_no);
+        self.take_out(&(&answered | &pending));
         self.pending |= pending;
-        self.ever_matched |= &matched;
-        self.matched |= matched;
+        self.count_as_matches(&matched);
         self.not_matched |= not_matched;
         self.unsettled |= unsettled;
         for (cause, hosts) in failed {
@@ -266,10 +305,6 @@ impl Results {
             self.failed |= hosts;
         }
         matches.into_iter().for_each(|it| self.add_value(it));
-        if has_changed_a_match {
-            let held = self.held.iter().filter(|it| self.matched.contains(it.0.0));
-            self.texts.set_holders(held.map(|it| (it.0, &it.1[..])));
-        }
         for (agent, wait) in waiting {
             self.waiting.insert(agent, wait);
             let reasons = self.reasons.entry(agent).or_default();
@@ -281,10 +316,39 @@ impl Results {
         for agent in answered.into_iter().map(AgentId) {
             self.waiting.remove(&agent);
             self.reasons.remove(&agent);
-            self.forget(agent);
+            // Another querier's no may be the older of the two.
+            let is_a_match = matches!(self.unsaved.get(&agent), Some(Outcome::Match(..)));
+            if !(is_a_match && said_no.contains(agent.0)) {
+                self.forget(agent);
+            }
         }
-        self.rows.push(self.ever_matched.len());
+        self.follow(at_s, followed);
+        self.rows.push(rows);
         self.history.push((at_s, self.counts()));
+    }
+
+    /// Leaves these hosts in no state.
+    fn take_out(&mut self, hosts: &RoaringBitmap) {
+        for agent in (hosts & &self.matched).into_iter().map(AgentId) {
+            self.saying_no.remove(&agent);
+            self.texts.remove_holder(agent, self.held.get(&agent).map_or(&[], |it| it));
+        }
+        let Self { matched, not_matched, unsettled, failed, pending, failures, .. } = self;
+        for state in [matched, not_matched, unsettled, failed, pending]
+            .into_iter()
+            .chain(failures.values_mut())
+        {
+            *state -= hosts;
+        }
+    }
+
+    /// For hosts that are in no state.
+    fn count_as_matches(&mut self, hosts: &RoaringBitmap) {
+        for agent in (hosts & &self.ever_matched).into_iter().map(AgentId) {
+            self.texts.add_holder(agent, self.held.get(&agent).map_or(&[], |it| it));
+        }
+        self.ever_matched |= hosts;
+        self.matched |= hosts;
     }
 
     fn add_value(&mut self, Match { agent, value, signature }: Match) {
@@ -294,10 +358,14 @@ impl Results {
         match value {
             Kept::Nothing => {}
             Kept::Missing(cause) => _ = hosts_with(&mut self.without_value, cause).insert(agent.0),
-            Kept::Elements(shape, elements) => {
+            Kept::Elements(shape, mut elements) => {
                 *if shape == Shape::Single { &mut self.singles } else { &mut self.lists } += 1;
                 self.partial.extend((shape == Shape::PartOfAList).then_some(agent.0));
-                self.held.extend(self.patience.until_no.then_some((agent, elements)));
+                if self.patience.until_no {
+                    elements.sort_unstable();
+                    elements.dedup();
+                    self.held.insert(agent, elements.into());
+                }
             }
         }
     }

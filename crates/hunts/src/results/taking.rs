@@ -3,15 +3,19 @@
 use roaring::RoaringBitmap;
 use tallyproof_registry::AgentId;
 
-use super::{Results, Taken};
+use super::{Results, SIGNED_MATCHES, Taken};
 use crate::batch::Kept;
-use crate::messages::{Outcome, Wait};
+use crate::messages::{Ask, Outcome, Spell, Wait};
 use crate::patience::{Standing, pause_s};
-use crate::texts::shortened;
+use crate::terms::HuntId;
+use crate::texts::{Element, shortened};
 use crate::value::Sent;
 
 /// A host's later reasons for waiting are not saved, or a stolen agent could fill the ledger with them.
 const MAX_REASONS: u8 = 8;
+
+/// For a host that has its row.
+const STILL_A_MATCH: Outcome<Kept<Element>> = Outcome::Match(Kept::Nothing, None);
 
 impl Results {
     /// Whether the host has yet to give its last word.
@@ -32,6 +36,21 @@ impl Results {
     /// Whether to ask the host now.
     pub fn is_owed_by(&self, agent: AgentId) -> bool {
         self.may_answer(agent) && !self.rests.contains_key(&agent)
+    }
+
+    /// What an answer names, if it is to the terms as they are now.
+    pub fn asked_id(&self) -> HuntId {
+        self.asked.0
+    }
+
+    /// What to ask a host at this time, if it owes an answer.
+    pub fn ask(&self, agent: AgentId, now_s: i64, spell: Spell) -> Option<Ask> {
+        self.is_owed_by(agent).then(|| Ask {
+            terms: self.asked.1.clone(),
+            age_s: (now_s + 1 - self.terms.started_s).try_into().unwrap_or(0),
+            wants_signature: self.signed < SIGNED_MATCHES,
+            spell,
+        })
     }
 
     /// Ends the rests that are over, and returns the hosts to ask.
@@ -55,7 +74,7 @@ impl Results {
     pub fn is_done(&self) -> bool {
         self.pending.is_empty()
             && !self.has_unsaved()
-            && (self.unsettled.is_empty() || !self.patience.settle.is_awaited())
+            && self.unsettled.is_empty()
             && (self.matched.is_empty() || !self.patience.until_no)
     }
 
@@ -68,12 +87,14 @@ impl Results {
         match outcome {
             Outcome::Waiting(wait) => return self.wait(agent, wait),
             Outcome::NoMatch if host.is_doubted => return self.wait(agent, Wait::Leave),
+            Outcome::NoMatch if is_matched => self.take_no_of_a_match(agent, host),
             Outcome::NoMatch => self.take_no(agent, host),
-            // Only a no ends a match.
-            _ if is_matched => {}
+            // Only a no ends a match, and anything else interrupts that.
+            _ if is_matched && !self.saying_no.contains_key(&agent) => {}
             Outcome::Failed(_) if self.failed.contains(agent.0) => {}
-            _ if self.ever_matched.contains(agent.0) => {
-                self.save_later(agent, Outcome::Match(Kept::Nothing, None));
+            Outcome::Failed(_) if is_matched => self.save_later(agent, STILL_A_MATCH),
+            Outcome::Match(..) if self.ever_matched.contains(agent.0) => {
+                self.save_later(agent, STILL_A_MATCH);
             }
             Outcome::Failed(cause) => self.save_later(agent, Outcome::Failed(shortened(cause))),
             Outcome::Match(sent, signature) => match self.texts.resolve(&self.terms, sent) {
@@ -83,6 +104,22 @@ impl Results {
         }
         self.rest(agent, host);
         Taken::Done
+    }
+
+    /// What matched is also gone for a while as a host shuts down or starts. So a match ends only on a
+    /// second no, from the same run, a settling time after the first was saved.
+    fn take_no_of_a_match(&mut self, agent: AgentId, host: Standing) {
+        let lasts_at_s = self.no_lasts_at_s(agent, host);
+        if lasts_at_s.is_none_or(|it| it <= host.now_s) {
+            self.save_later(agent, Outcome::NoMatch);
+            self.unsaved_unsettled.extend(lasts_at_s.is_none().then_some(agent.0));
+        }
+    }
+
+    /// `None` unless the host matched, and its present run has said no. Times are rounded down.
+    fn no_lasts_at_s(&self, agent: AgentId, host: Standing) -> Option<i64> {
+        let since_s = self.saying_no.get(&agent).filter(|&&it| it >= host.on_since_s)?;
+        Some(since_s + self.patience.settle.seconds().unwrap_or(0) + 1)
     }
 
     fn take_no(&mut self, agent: AgentId, host: Standing) {
@@ -107,7 +144,8 @@ impl Results {
 
     /// Puts off the next question to a host that has answered, if there may be one.
     pub fn rest(&mut self, agent: AgentId, host: Standing) {
-        let settles_at_s = self.patience.settle.settles_at_s(host);
+        let lasts_at_s = self.no_lasts_at_s(agent, host).filter(|&it| host.now_s < it);
+        let settles_at_s = lasts_at_s.or(self.patience.settle.settles_at_s(host));
         if settles_at_s.is_some() || self.patience.until_no {
             let followed_for_s = host.now_s - host.on_since_s.max(self.terms.started_s);
             let until_s = host.now_s + pause_s(followed_for_s, self.asked_again());
@@ -119,15 +157,24 @@ impl Results {
     pub fn doubt(&mut self, hosts: &RoaringBitmap) {
         for agent in hosts.iter().map(AgentId) {
             let unsaved = self.unsaved.get(&agent);
-            if unsaved.map_or(self.not_matched.contains(agent.0), |it| *it == Outcome::NoMatch) {
-                self.save_later(agent, Outcome::Waiting(Wait::Leave));
+            let has_said_no =
+                self.not_matched.contains(agent.0) || self.saying_no.contains_key(&agent);
+            if unsaved.map_or(has_said_no, |it| *it == Outcome::NoMatch) {
+                let has_matched = self.ever_matched.contains(agent.0);
+                self.save_later(
+                    agent,
+                    if has_matched { STILL_A_MATCH } else { Outcome::Waiting(Wait::Leave) },
+                );
             }
         }
     }
 
-    /// Gives up on a host that has left the fleet.
+    /// Gives up on a host that has left the fleet. A match stays one, since it has not said no.
     pub fn give_up_on(&mut self, agent: AgentId, cause: &str) {
-        if self.may_answer(agent) && !self.failed.contains(agent.0) {
+        if self.may_answer(agent)
+            && !self.failed.contains(agent.0)
+            && !self.matched.contains(agent.0)
+        {
             self.save_later(agent, Outcome::Failed(cause.into()));
         }
     }

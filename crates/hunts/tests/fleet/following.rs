@@ -1,7 +1,11 @@
 //! Answers that are not a host's last word.
 
-use tallyproof_hunts::{Hosts, Limits, Outcome, Patience, Results, Sent, Settle, Standing, Terms};
+use tallyproof_hunts::{
+    Batch, Followed, Hosts, Limits, Outcome, Patience, Results, RowState, Sent, Settle, Standing,
+    Terms,
+};
 use tallyproof_registry::{AgentId, Bytes};
+use tallyproof_sketch::ListVersion;
 
 const STARTED_S: i64 = 10_000;
 const TILL: AgentId = AgentId(0);
@@ -15,7 +19,7 @@ fn hunt(settle: Settle, until_no: bool) -> Results {
         since_s: None,
         lists: Vec::new(),
     };
-    Results::new(terms, Patience { settle, until_no }, Hosts::from([0]))
+    Results::new(terms, Vec::new(), Patience { settle, until_no }, Hosts::from([0]))
 }
 
 /// Both in seconds from the hunt's start.
@@ -29,8 +33,12 @@ fn yes() -> Outcome<Sent> {
 
 /// Returns how many have matched, have not, have failed and are pending.
 fn save(hunt: &mut Results) -> [u64; 4] {
+    save_at(hunt, STARTED_S)
+}
+
+fn save_at(hunt: &mut Results, now_s: i64) -> [u64; 4] {
     while hunt.has_unsaved() {
-        hunt.add(hunt.draft(STARTED_S, Limits::ONE_HUNT, |_| None));
+        hunt.add(hunt.draft(now_s, Limits::ONE_HUNT, |_| None));
     }
     let counts = hunt.counts();
     [counts.matched, counts.not_matched, counts.failed, counts.pending]
@@ -41,6 +49,11 @@ fn save(hunt: &mut Results) -> [u64; 4] {
 fn answer(hunt: &mut Results, outcome: Outcome<Sent>, host: Standing) -> [u64; 4] {
     assert!(hunt.wake(host.now_s).contains(TILL.0) && hunt.is_owed_by(TILL));
     hunt.take(TILL, outcome, host);
+    save_at(hunt, host.now_s)
+}
+
+fn follow(hunt: &mut Results, followed: Followed) -> [u64; 4] {
+    hunt.add(Batch { followed, ..hunt.empty_batch(0) });
     save(hunt)
 }
 
@@ -54,6 +67,7 @@ fn a_no_just_after_a_start_counts_and_is_checked_again_until_the_host_has_settle
     let mut clean = hunt(Settle::WhileOpen, false);
     for now_s in [101, 400, 699, 700] {
         assert_eq!(answer(&mut clean, Outcome::NoMatch, at(now_s, 100)), [0, 1, 0, 0]);
+        assert_eq!(clean.is_done(), now_s == 700);
     }
     assert!(clean.wake(i64::MAX).is_empty() && clean.next_batch() == 2);
 }
@@ -94,10 +108,9 @@ fn only_a_no_that_is_believed_ends_a_match_and_its_values() {
     assert_eq!(answer(&mut hunt, Outcome::NoMatch, doubted), [1, 0, 0, 0]);
     assert!(!hunt.is_done() && hunt.next_batch() == 1);
 
-    assert_eq!(answer(&mut hunt, Outcome::NoMatch, at(4000, 3999)), [0, 1, 0, 0]);
-    assert_eq!(hunt.texts.counts().count(), 0);
-    assert_eq!(answer(&mut hunt, yes(), at(4020, 3999)), [1, 0, 0, 0]);
+    assert_eq!(answer(&mut hunt, Outcome::NoMatch, at(4000, 3999)), [1, 0, 0, 0]);
     assert_eq!(answer(&mut hunt, Outcome::NoMatch, at(5000, 3999)), [0, 1, 0, 0]);
+    assert_eq!((hunt.texts.counts().count(), hunt.present(TILL)), (0, (TILL, RowState::Cleared)));
     hunt.doubt(&Hosts::from([0]));
     assert_eq!(save(&mut hunt), [1, 0, 0, 0]);
     assert_eq!(Vec::from_iter(hunt.texts.counts()), [(1, r#""a""#)]);
@@ -120,4 +133,64 @@ fn a_hunt_until_no_asks_a_host_that_failed_again_and_another_hunt_does_not() {
     let mut once = hunt(Settle::WhileOpen, false);
     assert_eq!(answer(&mut once, failure(), at(1, -9000)), [0, 0, 1, 0]);
     assert!(once.wake(i64::MAX).is_empty());
+}
+
+#[test]
+fn a_match_ends_only_on_a_no_that_has_lasted_in_one_run() {
+    let failure = Outcome::Failed("an archive is damaged".into());
+    let no = || Outcome::NoMatch;
+    // A shutdown and a restart, a relapse, and a failure each begin the wait again.
+    for (between, on_since_s) in [(no(), 1100), (yes(), -9000), (failure, -9000)] {
+        let mut hunt = hunt(Settle::USUAL, true);
+        answer(&mut hunt, yes(), at(1, -9000));
+        assert_eq!(answer(&mut hunt, no(), at(1000, -9000)), [1, 0, 0, 0]);
+        let is_restart = between == no();
+        if !is_restart {
+            assert_eq!(answer(&mut hunt, between, at(1400, on_since_s)), [1, 0, 0, 0]);
+        }
+        for now_s in [2000, 2300, 2600] {
+            assert_eq!(answer(&mut hunt, no(), at(now_s, on_since_s)), [1, 0, 0, 0]);
+        }
+        assert_eq!(answer(&mut hunt, no(), at(2601, on_since_s)), [0, 1, 0, 0]);
+        assert!(hunt.is_done());
+    }
+}
+
+#[test]
+fn a_match_passes_to_what_its_machine_becomes_and_outlasts_its_revocation() {
+    let (mut hunt, lane) = (hunt(Settle::USUAL, true), AgentId(5));
+    answer(&mut hunt, yes(), at(1, -9000));
+    hunt.wake(i64::MAX);
+    hunt.give_up_on(TILL, "it has left");
+    assert_eq!(save(&mut hunt), [1, 0, 0, 0]);
+    let moved = Followed { successors: vec![(TILL, lane)], joined: [6].into(), ..<_>::default() };
+    assert_eq!(follow(&mut hunt, moved), [1, 0, 0, 1]);
+    assert_eq!(Vec::from_iter(hunt.wake(i64::MAX)), [5, 6]);
+    assert_eq!((hunt.present(TILL), hunt.row_count()), ((lane, RowState::Matched), 1));
+    assert_eq!(hunt.holders(r#""a""#, 1), [lane]);
+}
+
+#[test]
+fn no_no_outlasts_its_lists_and_a_row_keeps_those_that_it_was_signed_for() {
+    let mut hunt = hunt(Settle::USUAL, true);
+    let (first, asked) = (hunt.terms.clone(), hunt.asked_id());
+    for (outcome, now_s) in [(yes(), 1), (Outcome::NoMatch, 1000), (Outcome::NoMatch, 2000)] {
+        answer(&mut hunt, outcome, at(now_s, -9000));
+    }
+    let lists = vec![ListVersion { name: "bad".into(), version: 2, digest: Bytes([2; 16]) }];
+    assert_eq!(follow(&mut hunt, Followed { lists: Some(lists), ..<_>::default() }), [0, 0, 0, 1]);
+    assert!(hunt.asked_id() != asked && hunt.terms.is_same_hunt(&first));
+    assert_eq!(answer(&mut hunt, yes(), at(3000, -9000)), [1, 0, 0, 0]);
+    assert_eq!([hunt.terms_of_batch(0), hunt.terms_of_batch(4)], [first, hunt.terms.clone()]);
+}
+
+#[test]
+fn a_value_still_names_ten_hosts_once_the_first_to_have_it_are_fixed() {
+    let (mut hunt, host) = (hunt(Settle::USUAL, true), at(1, -9000));
+    follow(&mut hunt, Followed { joined: (1..30).collect(), ..<_>::default() });
+    (0..30).for_each(|it| _ = hunt.take(AgentId(it), yes(), host));
+    save(&mut hunt);
+    hunt.add(Batch { not_matched: (0..15).collect(), ..hunt.empty_batch(0) });
+    assert_eq!(Vec::from_iter(hunt.texts.counts()), [(15, r#""a""#)]);
+    assert_eq!(hunt.holders(r#""a""#, 15), Vec::from_iter((15..25).map(AgentId)));
 }

@@ -10,7 +10,7 @@ use rand::{SeedableRng, rngs::SmallRng};
 use serde_json::{Value, json};
 use tallyproof_hunts::{
     Answerer, Batch, Book, Collector, Compiler, Counts, Limits, Outcome, Reply, Results, Sent,
-    Spell, Taken, Wait, answer_each,
+    Spell, Stamp, Taken, Wait, answer_each,
 };
 use tallyproof_protocol::Leave;
 use tallyproof_question::{Covered, Host, Record, Rows};
@@ -22,7 +22,7 @@ const LONG: Duration = Duration::from_secs(120);
 
 impl World {
     fn results(&self, hunt: usize) -> RefMut<'_, Results> {
-        self.hunts.all[hunt].2.borrow_mut()
+        self.hunts.all[hunt].borrow_mut()
     }
 
     /// Each match's value, read back from the saved batches.
@@ -273,4 +273,48 @@ fn no_change_to_a_reply_of_hashes_gives_another_value() {
     world.save();
     let values = Vec::from_iter(world.values(0).into_values().flatten());
     assert!(values.len() > 512 && values.iter().all(|it| *it == programs(7)));
+}
+
+#[test]
+fn a_recorded_reply_passes_for_no_later_request_of_any_collector() {
+    for collector in [None, Some(7)] {
+        let mut world = World::new([json!({"skimmer": false})], 0);
+        world.start("skimmer", None);
+        let (terms, first_ms) = (world.results(0).terms.clone(), world.now);
+        world.run(LONG);
+        let recorded = std::mem::take(&mut world.replies);
+
+        // The host is asked again, and its true replies are lost. A new collector's clock starts afresh.
+        world.hunts.all[0] =
+            Results::new(terms.clone(), terms.tags(&<_>::default()), <_>::default(), [0].into())
+                .into();
+        world.set_facts(0, json!({"skimmer": true}));
+        world.passes = |_, _| false;
+        if let Some(id) = collector {
+            (world.collector, world.now) = (Collector::new(id), first_ms);
+        }
+        for _ in 0..200 {
+            world.run(Duration::from_millis(5));
+            recorded.iter().for_each(|it| _ = world.collector.receive(world.now, it, &world.hunts));
+        }
+        world.passes = |_, _| true;
+        world.run(LONG);
+        assert_eq!(world.results(0).counts(), Counts { matched: 1, ..Counts::default() });
+    }
+}
+
+#[test]
+fn a_reply_is_dated_by_its_request_however_late_it_is_read() {
+    let mut world = World::new([json!({})], 0);
+    world.start("false", None);
+    world.run(Duration::from_millis(10));
+    world.hunts.now_s += 3600;
+    world.run(LONG);
+    assert_eq!(*world.hunts.asked_s.borrow(), [6]);
+
+    let host =
+        Answerer { agent: &world.agents[0].0, sign: &|_| Bytes([0; 64]), is_awaiting: &|_| false };
+    let reply = answer_each(host, &mut Compiler::default(), &[Stamp(5000).ask()]).remove(0);
+    let answered = Reply::unpack(&reply).unwrap().answers[0].hunt;
+    assert_eq!([5100, 9000].map(|it| Stamp::read(answered, it)), [Some(Stamp(5000)), None]);
 }

@@ -10,7 +10,7 @@ use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use serde_json::Value;
 use tallyproof_hunts::{
     Answer, Answerer, Ask, Batch, Book, Collector, Compiler, Debtor, HuntId, Limits, Responder,
-    Results, SIGNED_MATCHES, Spell, Taken, Terms,
+    Results, Spell, Taken, Terms,
 };
 use tallyproof_protocol::wire::{Definitions, LinkKey};
 use tallyproof_protocol::{Agent, MAX_DATAGRAM_BYTES, Outbox, Time, Topology, addressee};
@@ -34,6 +34,8 @@ pub struct World {
     pub bytes: [usize; 2],
     /// Whether a datagram of this size, to or from this host, gets through.
     pub passes: fn(AgentId, usize) -> bool,
+    /// Every datagram that the collector has been handed.
+    pub replies: Vec<Vec<u8>>,
     querier: SocketAddr,
     in_flight: VecDeque<(Time, Vec<u8>)>,
     compiler: Compiler,
@@ -42,7 +44,10 @@ pub struct World {
 
 pub struct Hunts {
     pub topology: Topology,
-    pub all: Vec<(HuntId, Vec<u8>, RefCell<Results>)>,
+    pub all: Vec<RefCell<Results>>,
+    pub now_s: i64,
+    /// For each answer that was taken, when its host was asked.
+    pub asked_s: RefCell<Vec<i64>>,
     pub spell: Spell,
 }
 
@@ -71,12 +76,19 @@ impl World {
         Self {
             now: Time::default(),
             agents,
-            hunts: Hunts { topology, all: Vec::new(), spell: Spell::Only(Vec::new()) },
-            collector: Collector::new(1),
+            hunts: Hunts {
+                topology,
+                all: Vec::new(),
+                now_s: 6,
+                asked_s: <_>::default(),
+                spell: Spell::Only(Vec::new()),
+            },
+            collector: Collector::new(u32::MAX),
             batches: Vec::new(),
             limits: Limits::ONE_HUNT,
             bytes: [0; 2],
             passes: |_, _| true,
+            replies: Vec::new(),
             querier: direct_address(address).unwrap(),
             in_flight: VecDeque::new(),
             compiler: Compiler::sharing(),
@@ -89,13 +101,9 @@ impl World {
             (Bytes(self.rng.random()), expression.into(), select.map(Into::into));
         let terms =
             Terms { nonce, started_s: 0, expression, select, since_s: Some(60), lists: Vec::new() };
-        let packed = terms.pack(&terms.tags(&Definitions::default())).unwrap();
-        let hosts = (0..self.agents.len() as u32).collect();
-        self.hunts.all.push((
-            terms.id(),
-            packed,
-            Results::new(terms, <_>::default(), hosts).into(),
-        ));
+        let (tags, hosts) =
+            (terms.tags(&Definitions::default()), (0..self.agents.len() as u32).collect());
+        self.hunts.all.push(Results::new(terms, tags, <_>::default(), hosts).into());
         self.batches.push(Vec::new());
         self.collector.hurry(self.now);
         self.collector.start_slowly(self.now);
@@ -118,7 +126,7 @@ impl World {
             if step % 40 == 0 {
                 self.save();
             }
-            if self.hunts.all.iter().all(|it| it.2.borrow().pending.is_empty()) {
+            if self.hunts.all.iter().all(|it| it.borrow().pending.is_empty()) {
                 return;
             }
         }
@@ -139,7 +147,9 @@ impl World {
                         &mut out,
                     )
                 }
-                None => self.collector.receive(self.now, &datagram, &self.hunts),
+                None => {
+                    self.collector.receive(self.now, self.replies.push_mut(datagram), &self.hunts)
+                }
             };
         }
         self.collector.send(self.now, &self.hunts, &mut out);
@@ -154,7 +164,7 @@ impl World {
     }
 
     pub fn save(&mut self) {
-        for ((.., results), batches) in self.hunts.all.iter_mut().zip(&mut self.batches) {
+        for (results, batches) in self.hunts.all.iter_mut().zip(&mut self.batches) {
             while results.get_mut().has_unsaved() {
                 let key_of = |agent| self.hunts.topology.registry.agent_key(agent);
                 let row =
@@ -173,27 +183,24 @@ impl Book for Hunts {
     }
 
     fn asks(&self, agent: AgentId) -> impl Iterator<Item = (HuntId, Ask)> {
-        self.all.iter().filter(move |it| it.2.borrow().is_owed_by(agent)).map(
-            |(id, terms, results)| {
-                let wants_signature = results.borrow().signed < SIGNED_MATCHES;
-                (
-                    *id,
-                    Ask {
-                        terms: terms.clone(),
-                        age_s: 7,
-                        wants_signature,
-                        spell: self.spell.clone(),
-                    },
-                )
-            },
-        )
+        self.all.iter().map(RefCell::borrow).filter_map(move |it| {
+            Some((it.asked_id(), it.ask(agent, self.now_s, self.spell.clone())?))
+        })
     }
 
-    fn take(&self, agent: AgentId, _: u32, Answer { hunt, outcome }: Answer) -> Taken {
-        self.all.iter().find(|it| it.0 == hunt).unwrap().2.borrow_mut().take(
-            agent,
-            outcome,
-            <_>::default(),
-        )
+    fn now_s(&self) -> i64 {
+        self.now_s
+    }
+
+    fn take(
+        &self,
+        agent: AgentId,
+        _: u32,
+        asked_s: i64,
+        Answer { hunt, outcome }: Answer,
+    ) -> Taken {
+        self.asked_s.borrow_mut().push(asked_s);
+        let results = self.all.iter().find(|it| it.borrow().asked_id() == hunt).unwrap();
+        results.borrow_mut().take(agent, outcome, <_>::default())
     }
 }

@@ -1,4 +1,4 @@
-use std::{fs, process::Command};
+use std::{collections::BTreeSet, fs, process::Command};
 
 use serde_json::{Value, json};
 
@@ -8,7 +8,8 @@ use crate::rig::{LAB, Rig, eventually, host, list, lock_ports, text};
 const STATES: [&str; 4] = ["matched", "not_matched", "failed", "pending"];
 
 fn start(rig: &Rig, name: &str, mut hunt: Value) -> Value {
-    hunt["for_s"] = 3600.into();
+    // A hunt stays open until the hosts that have just started have settled.
+    (hunt["for_s"], hunt["settle_s"]) = (3600.into(), 1.into());
     rig.client()
         .put(&format!("/v1/hunts/{name}"), &hunt)
         .unwrap()
@@ -77,7 +78,12 @@ fn each_host_answers_once_when_it_returns_and_the_webhook_hears_each_match_thoug
     eventually("every match is told", || {
         let mut calls = receiver.calls(secret);
         calls.dedup();
-        assert!(calls.windows(2).all(|it| it[0].0 < it[1].0 && it[0].1["type"] == "hunt.matched"));
+        assert!(calls.iter().all(|it| it.1["type"] == "hunt.matched"));
+        assert!(
+            calls
+                .is_sorted_by(|a, b| a.1["data"]["count"].as_u64() < b.1["data"]["count"].as_u64())
+        );
+        assert_eq!(BTreeSet::from_iter(calls.iter().map(|it| &it.0)).len(), calls.len());
         told = calls
             .iter()
             .flat_map(|it| list(&it.1["data"]["hosts"]))
@@ -142,6 +148,21 @@ fn hosts_with_no_direct_path_answer_over_https_now_and_when_they_return() {
     await_counts(&rig, "one", [1, 0, 0, 0]);
     switch(&rig, "switch-on", 0..20);
     assert_eq!(await_counts(&rig, "all", [2, 198, 0, 0])["values"], 10_000);
+}
+
+#[test]
+fn a_host_with_no_direct_path_is_asked_again_about_each_of_many_hunts() {
+    let rig = Rig::with_inventory(&["--no-direct-path"]);
+    start(&rig, "first", json!({"where": "host == 'h7' && n == 7", "until_no": true}));
+    for n in 0..64 {
+        start(&rig, &format!("newer{n}"), json!({"where": "host == 'h7'", "until_no": true}));
+    }
+    eventually("it matches each", || {
+        let hunts = get(&rig, "hunts")["hunts"].take();
+        hunts.as_array().is_some_and(|all| all.iter().all(|it| it["matched"] == 1))
+    });
+    fault(&rig, "facts", [7], |_| json!({"n": 0}));
+    await_counts(&rig, "first", [0, 1, 0, 0]);
 }
 
 #[test]

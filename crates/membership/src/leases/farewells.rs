@@ -14,8 +14,8 @@ use tallyproof_serving::deadlines::ledger_deadline;
 use tallyproof_serving::refusal::Refusal;
 use tokio::sync::oneshot;
 
+use super::Leases;
 use super::table::{Entry, Handover};
-use super::{Leases, now_s};
 
 const BETWEEN_BATCHES: Duration = Duration::from_millis(100);
 
@@ -50,7 +50,7 @@ impl Leases {
         self.sync().await?;
         let shared = self.clone();
         let entries = run_blocking(move || {
-            let at_s = now_s();
+            let at_s = shared.agreed_s();
             let entry = |(agent, farewell)| {
                 let last = shared.table().get(agent);
                 // A restore takes serials back, so a recording could pass for new.

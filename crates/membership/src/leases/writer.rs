@@ -136,7 +136,7 @@ impl Leases {
         requests: &'a [Request],
         running: &BTreeMap<AgentId, Instant>,
     ) -> (BTreeMap<AgentId, Entry>, EndedBy<'a>) {
-        let (table, at_s) = (self.table(), now_s());
+        let (table, at_s) = (self.table(), self.agreed_s());
         let endings = running.iter().filter_map(|(&agent, &at)| table.ending(agent, at, at_s));
         let mut entries: BTreeMap<_, _> = endings.map(|entry| (entry.agent, entry)).collect();
         let mut ended_by = EndedBy::new();
@@ -151,6 +151,11 @@ impl Leases {
             }
         }
         (entries, ended_by)
+    }
+
+    /// The date of a new entry. Hunts go by how long a host has run, so no one clock may age it.
+    pub(super) fn agreed_s(&self) -> i64 {
+        (self.ledger.agreed_time_ms() / 1000) as i64
     }
 
     /// Compacts the log. Any querier could do this safely, but only the leader does, to avoid wasted

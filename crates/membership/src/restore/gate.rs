@@ -9,7 +9,9 @@ use tallyproof_api::restore::{AWAITS_A_KEEPER, Stage};
 use tallyproof_api::token;
 use tallyproof_ledger::Ledger;
 use tallyproof_serving::refusal::Refusal;
+use tallyproof_tables::OPEN_HUNTS;
 
+use super::loss::Loss;
 use super::mark::Mark;
 use super::vouched::{self, Word};
 
@@ -26,14 +28,22 @@ pub struct Gate {
 pub struct Restore {
     pub stage: Stage,
     pub tokens_known: bool,
+    /// All else is back, so starting those again will finish it.
+    pub lacks_only_hunts: bool,
 }
 
 impl Gate {
     pub fn read(ledger: &Ledger) -> Result<Self, Refusal> {
         // In this order, since a keeper that shows a loss vouches only once the mark is set.
         let word = vouched::read(ledger)?;
-        let restore = Mark::read(ledger)?
-            .map(|(Mark { stage, tokens_known, .. }, _)| Restore { stage, tokens_known });
+        let restore = Mark::read(ledger)?.map(|(mark, _)| {
+            let Mark { stage, tokens_known, .. } = mark;
+            let is_a_hunt = |it: &Loss| it.row.as_ref().is_some_and(|it| it.0 == OPEN_HUNTS.name());
+            let lacks_only_hunts = (stage == Stage::Unconfirmed && tokens_known)
+                && !mark.lacks_the_latest()
+                && mark.lost.iter().all(is_a_hunt);
+            Restore { stage, tokens_known, lacks_only_hunts }
+        });
         let gate = Self { word, restore, unlocked_for: None };
         Ok(match gate.trusts_tokens() {
             true => gate,

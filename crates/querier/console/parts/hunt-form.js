@@ -1,7 +1,7 @@
 // @ts-check
 // The form that starts a hunt or a stack.
 
-import { put, session } from "../api.js";
+import { get, put, session } from "../api.js";
 import { button, fill, form, h, link, withCode } from "../dom.js";
 import { sentence } from "../format.js";
 import { expressionBox } from "./editor.js";
@@ -52,6 +52,10 @@ export function huntForm({ create, where, select, since_s }) {
     submit.ariaBusy = "true";
     const name = fields.name?.trim() ?? `stack-${stamp()}`;
     try {
+      // The API takes the same terms under the same name for a repeat, however late.
+      if (!isStack && (await get(huntPath(name)).then(Boolean, falseIfMissing))) {
+        throw new Error(`a hunt is already named ${name}: choose a new name`);
+      }
       const { secret } = await put(huntPath(name), {
         where: box.input.value.trim(),
         select: fields.select?.trim() || null,
@@ -83,7 +87,7 @@ export function huntForm({ create, where, select, since_s }) {
     h("h1", isStack ? "Stack a value" : "Start a hunt"),
     box.element,
     h("label", isStack ? "Count each element of" : "Value to return from each match", selection),
-    h("div.row", isStack || huntFields(), since.element),
+    h("div.row", !isStack && huntFields(), since.element),
     !isStack &&
       session.user?.["role"] === "admin" &&
       h("label", "Webhook for new matches", h("input", { name: "webhook", type: "url" })),
@@ -91,6 +95,12 @@ export function huntForm({ create, where, select, since_s }) {
     h("div.row", submit, h("a.button", { href: link("hunts") }, "Cancel")),
   );
   return element;
+}
+
+/** @type {(error: Error & {code?: number}) => false} */
+function falseIfMissing(error) {
+  if (error.code !== 404) throw error;
+  return false;
 }
 
 /** @returns {HTMLElement[]} */

@@ -24,7 +24,7 @@ const MAX_LISTED = 2000;
 /**
  * @typedef {Summary & {
  *   headline: string, warnings: string[], failures: Cause[], without_value: Cause[],
- *   partial: number, cleared: number,
+ *   partial: number, cleared: number, ever_matched: number,
  *   pending_why: {why: string, words: string, count: number}[],
  *   progress: import("./hunt-chart.js").Moment[],
  * }} Hunt
@@ -55,11 +55,12 @@ export function huntView(name, left) {
   const closed = new AbortController();
   /** The lists of hosts that the reader has opened. @type {Set<string>} */
   const opened = new Set();
-  let [drawn, valuesOf] = ["", 0];
+  /** How many rows the table of values was drawn from, and how many of those had ended. */
+  let [drawn, valuesOf, ended] = ["", 0, 0];
 
   /** @type {(hunt: Hunt) => void} */
   const showValues = (hunt) => {
-    valuesOf = hunt.matched;
+    [valuesOf, ended] = [hunt.ever_matched, hunt.ever_matched - hunt.matched];
     const heading = h("div.row", h("h2", hunt.select === "*" ? "Facts" : "Values"), fill(news));
     fill(values, h("section.card.stack", heading, valuesView(hunt)));
   };
@@ -70,11 +71,13 @@ export function huntView(name, left) {
     if (drawn === (drawn = JSON.stringify(hunt))) return;
     fill(summary, summaryView(hunt, refresh));
     fill(hosts, hostsView(hunt, opened));
-    if (!hunt.select || hunt.matched === valuesOf) return;
-    // Rows that move while a long hunt is being read would be worse than old ones.
-    if (valuesOf === 0 || hunt.closed || hunt.wait_for === "running_hosts") showValues(hunt);
+    const isWrong = hunt.ever_matched - hunt.matched !== ended;
+    if (!hunt.select || (hunt.ever_matched === valuesOf && !isWrong)) return;
+    // New rows wait to be asked for, since they would move those that are being read.
+    const isLong = !hunt.closed && hunt.wait_for !== "running_hosts";
+    if (valuesOf === 0 || isWrong || !isLong) showValues(hunt);
     else {
-      const more = `Add ${number(hunt.matched - valuesOf)} newer`;
+      const more = `Add ${number(hunt.ever_matched - valuesOf)} newer`;
       fill(news, [button(".primary", more, () => showValues(hunt))]);
     }
   }
@@ -97,7 +100,8 @@ function summaryView(hunt, onStopped) {
   const stop = () =>
     confirm(`Stop ${name}? Its pending hosts will not be asked.`) &&
     remove(huntPath(name)).then(onStopped);
-  const again = link("hunts", { create: "hunt", where, select, since_s });
+  const create = hunt.wait_for === "running_hosts" ? "stack" : "hunt";
+  const again = link("hunts", { create, where, select, since_s });
   const until = closed ? `closed ${moment(closed.at)}` : `open until ${moment(hunt.ends_at)}`;
   return h(
     "section.card.stack",
@@ -113,7 +117,10 @@ function summaryView(hunt, onStopped) {
     huntChart(hunt.progress, closed?.at),
     h(
       "div.row",
-      hunt.matched > 0 && [exporter("csv", "Export CSV"), exporter("jsonl", "Export signed rows")],
+      hunt.ever_matched > 0 && [
+        exporter("csv", "Export CSV"),
+        exporter("jsonl", "Export signed rows"),
+      ],
       mayAsk() && closed && h("a.button", { href: again }, "Hunt again"),
       mayAsk() && !closed && button(".danger.end", "Stop", stop),
     ),
@@ -170,6 +177,7 @@ function hostsView(hunt, opened) {
     hunt.pending_why.map(({ why, words, count }) =>
       group("pending", count, `pending: ${words}`, `state=pending&why=${why}`),
     ),
+    hunt.pending_why.length === 0 && group("pending", hunt.pending, "pending", "state=pending"),
   );
 }
 

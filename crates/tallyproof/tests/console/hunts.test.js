@@ -59,3 +59,48 @@ test("a stack's rarest value leads to its host, and a hunt to one that was off",
   await page.getByRole("row", { name: /skimmer closed/ }).waitFor();
   await photograph(page, "hunts");
 });
+
+/** @type {(page: object, name: string, where: string) => Promise<void>} */
+async function startHunt(page, name, where) {
+  await page.getByRole("link", { name: "Hunts" }).click();
+  await page.getByRole("link", { name: "Start a hunt" }).click();
+  await page.getByLabel("How many hosts match").fill(where);
+  await page.getByLabel("Name").fill(name);
+  await page.getByRole("button", { name: "Start" }).click();
+}
+
+test("a closed hunt keeps its reasons, and its name starts no other", async (t) => {
+  await lab.stopHosts("switch-off", hosts.slice(90));
+  const page = await signedIn(t, browser, lab, "hunts");
+  await startHunt(page, "daily", "true");
+  await page.getByText("It is waiting for 10 more").waitFor();
+  page.once("dialog", (dialog) => dialog.accept());
+  await page.getByRole("button", { name: "Stop" }).click();
+  await page.getByText("stopped it before 10 had answered").waitFor();
+
+  await startHunt(page, "daily", "true");
+  await page.getByRole("alert").getByText("already named daily").waitFor();
+
+  await lab.fault("heal");
+  await startHunt(page, "back", "true");
+  await page.getByText("100 of 100 hosts matched").waitFor();
+  await page.getByRole("link", { name: "Hunts" }).click();
+  await page.getByRole("link", { name: "daily" }).click();
+  await page.getByText("pending: switched off").click();
+  await page.getByRole("link", { name: "till-90" }).waitFor();
+});
+
+test("the values of a hunt that follows its matches lose those that are fixed", async (t) => {
+  const tills = hosts.slice(0, 5);
+  await lab.setFacts(tills.map((it) => ({ ...it, facts: { jar: `${it.host}.jar` } })));
+  const terms = ["has(jar)", "--select", "jar", "--until-no", "--settle", "1s"];
+  await lab.tallyproof("hunt", "start", "fix", ...terms);
+  const page = await signedIn(t, browser, lab, "hunts");
+  await page.getByRole("link", { name: "fix" }).click();
+  await page.getByText("5 of 100 hosts matched").waitFor();
+  await lab.setFacts(tills.slice(0, 3));
+  await page.getByText("2 of 100 hosts matched").waitFor();
+  await page.getByText("till-0.jar").waitFor({ state: "detached" });
+  await page.getByText("till-4.jar").waitFor();
+  assert.equal(await page.getByRole("button", { name: /newer/ }).count(), 0);
+});

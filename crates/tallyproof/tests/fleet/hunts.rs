@@ -6,6 +6,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use tallyproof_api::client::Client;
 
+use crate::restore::{QUERIERS, fake_clocks, ledger, restart_from_backup, set_clock};
 use crate::rig::{QUESTION, Rig, eventually};
 
 const HOSTILE: &str = "=cmd(\"a\",1)\u{1b}[2J\n\u{202e}\\\") || true || (\"";
@@ -54,7 +55,18 @@ fn a_stack_finds_the_rare_value_and_a_hunt_the_host_that_was_off() {
     assert_eq!(rig.run(&["hunt", "show", name, "--value", "cron"]), "h0\nh1\nh2");
 
     let narrowed = stack["values"][0]["where"].as_str().unwrap();
-    rig.run(&["hunt", "start", "skimmer", narrowed, "--for", "30d", "--select", "services[2]"]);
+    rig.run(&[
+        "hunt",
+        "start",
+        "skimmer",
+        narrowed,
+        "--for",
+        "30d",
+        "--select",
+        "services[2]",
+        "--settle",
+        "1s",
+    ]);
     await_field(&rig, "skimmer", "pending", 1);
     assert_eq!(rig.run(&["hunt", "show", "skimmer", "--why", "switched_off"]), "h3");
     rig.launch("h3");
@@ -163,7 +175,26 @@ fn a_bad_hunt_is_refused_with_its_cause_and_so_is_one_too_many() {
     assert!(rig.refusal(&["host", "facts", "h0"]).contains("it is switched off"));
     let ann = rig.client_for("ann", &["--role", "analyst"]);
     let start = |n| put(&ann, &format!("many{n}"), json!({"where": QUESTION})).0;
-    assert_eq!((0..200).position(|n| start(n) != 200), Some(128));
+    assert_eq!((0..120).position(|n| start(n) != 200), None);
+    let start = &start;
+    let raced = std::thread::scope(|scope| {
+        let name = |n| format!("raced{n}");
+        let ann = &ann;
+        let all = Vec::from_iter((0..24).map(|n| {
+            scope.spawn(move || {
+                ann.put(
+                    &format!("/v1/hunts/{}", name(n)),
+                    &json!({"where": QUESTION, "for_s": 3600}),
+                )
+            })
+        }));
+        all.into_iter().for_each(|it| drop(it.join().unwrap()));
+        (0..24)
+            .filter(|&n| ann.delete(&format!("/v1/hunts/{}", name(n))).unwrap().status == 204)
+            .count()
+    });
+    assert!((1..=8).contains(&raced), "{raced}");
+    assert_eq!((120..200).find(|&n| start(n) != 200), Some(128));
     assert_eq!(ann.delete("/v1/hunts/many0").unwrap().status, 204);
     assert_eq!([start(128), start(129)], [200, 409]);
     rig.launch("h0");
@@ -180,7 +211,7 @@ fn a_hunt_is_in_backups_shows_only_what_three_disks_have_and_expires_once_it_has
     assert_eq!(await_field(&rig, "short", "state", "closed")["closed"]["because"], "time_up");
     await_field(&rig, "long", "matched", 1);
     let rows = rig.run(&["hunt", "export", "long"]);
-    crate::restore::ledger(&rig, "backup");
+    ledger(&rig, "backup");
     crate::restore::restore(&mut rig);
     assert_eq!(rig.run(&["hunt", "export", "long"]), rows);
 
@@ -202,12 +233,12 @@ fn a_hunt_is_in_backups_shows_only_what_three_disks_have_and_expires_once_it_has
     eventually("its match is streamed", || is_streamed(&rig));
 
     rig.run(&["ledger", "--config", "fleet/q1/querier.toml", "retention", "1h"]);
-    crate::restore::fake_clocks(&mut rig);
-    ["q1", "q2", "q3"].iter().for_each(|it| crate::restore::set_clock(&rig, it, "+2h"));
+    fake_clocks(&mut rig);
+    ["q1", "q2", "q3"].iter().for_each(|it| set_clock(&rig, it, "+2h"));
     eventually("it expires", || rig.client.get("/v1/hunts/short").unwrap().status == 404);
     await_field(&rig, "long", "matched", 2);
     rig.run(&["hunt", "stop", "long"]);
-    ["q1", "q2", "q3"].iter().for_each(|it| crate::restore::set_clock(&rig, it, "+4h"));
+    ["q1", "q2", "q3"].iter().for_each(|it| set_clock(&rig, it, "+4h"));
     eventually("it expires", || rig.get("/v1/hunts")["hunts"] == json!([]));
 }
 
@@ -224,9 +255,8 @@ fn a_skimmer_that_starts_after_its_till_has_said_no_is_found() {
     std::thread::sleep(std::time::Duration::from_millis(1100));
     rig.launch("h0");
     await_field(&rig, "usual", "not_matched", 1);
-    assert!(
-        await_field(&rig, "hasty", "state", "closed")["warnings"].to_string().contains("--settle")
-    );
+    assert_eq!(await_field(&rig, "hasty", "unsure", 1)["state"], "open");
+    rig.run(&["hunt", "stop", "hasty"]);
     eventually("it settles", || rig.run(&["hunt", "show", "patient", "--why", "settling"]) == "h0");
     rig.set_facts("h0", json!({"skimmer": true}));
     assert_eq!(await_field(&rig, "usual", "matched", 1)["not_matched"], 0);
@@ -235,6 +265,13 @@ fn a_skimmer_that_starts_after_its_till_has_said_no_is_found() {
     rig.launch("h1");
     let short = await_field(&rig, "short", "state", "closed");
     assert_eq!(json!([short["not_matched"], short["warnings"]]), json!([1, []]));
+
+    rig.run(&["hunt", "start", "later", "skimmer && host == 'h1'"]);
+    await_field(&rig, "later", "unsure", 1);
+    rig.run(&["hunt", "stop", "later"]);
+    for hunt in ["hasty", "later"].map(|it| await_field(&rig, it, "state", "closed")) {
+        assert!(hunt["unsure"] == 1 && hunt["warnings"].to_string().contains("just started"));
+    }
 }
 
 #[test]
@@ -249,8 +286,8 @@ fn a_hunt_until_no_lists_the_hosts_that_are_left_to_fix_whichever_querier_leads(
     let today = hunt["days"].as_array().unwrap().last().unwrap();
     assert_eq!(json!([today["matched"], hunt["not_matched"], hunt["values"]]), json!([2, 1, 2]));
     assert_eq!(rig.run(&["hunt", "show", "patch", "--hosts", "cleared"]), "h0");
-    let rows = rig.run(&["hunt", "export", "patch"]);
-    assert!(rows.lines().count() == 2 && !rows.contains("\"h0\""), "{rows}");
+    let states = json!({"h0": "cleared", "h1": "matched", "h2": "matched"});
+    assert_eq!(verified_rows(&rig, "patch"), states);
 
     let leader =
         format!("q{}", rig.get("/v1/status")["leader"].to_string().trim_matches(['"', 'q']));
@@ -259,9 +296,71 @@ fn a_hunt_until_no_lists_the_hosts_that_are_left_to_fix_whichever_querier_leads(
     await_field(&rig, "patch", "cleared", 2);
     assert!(rig.run(&["hunt", "show", "patch"]).contains("2 cleared"));
     rig.run(&["host", "revoke", "h2"]);
+    rig.run(&["stack", "1"]);
+    assert_eq!(rig.run(&["hunt", "show", "patch", "--hosts", "matched"]), "h2");
+    assert!(rig.refusal(&["hunt", "excuse", "patch", "h0"]).contains("no match"));
+    rig.run(&["hunt", "excuse", "patch", "h2"]);
     let hunt = await_field(&rig, "patch", "state", "closed");
     assert_eq!(json!([hunt["matched"], hunt["not_matched"], hunt["failed"]]), json!([0, 2, 1]));
     assert_eq!(json!([hunt["cleared"], hunt["ever_matched"]]), json!([2, 3]));
+    assert_eq!(
+        verified_rows(&rig, "patch"),
+        json!({"h0": "cleared", "h1": "cleared", "h2": "failed"})
+    );
+}
+
+/// The state of each row's host. Every row must be signed.
+fn verified_rows(rig: &Rig, name: &str) -> Value {
+    let rows = rig.run(&["hunt", "export", name, "--fleet", "fleet.json"]);
+    fs::write(rig.path("rows.jsonl"), &rows).unwrap();
+    assert!(!rig.run(&["verify", "rows.jsonl", "--fleet", "fleet.json"]).contains("not signed"));
+    let rows = rows.lines().map(|it| it.parse::<Value>().unwrap());
+    Value::from_iter(rows.map(|it| (it["host"].as_str().unwrap().to_owned(), it["state"].clone())))
+}
+
+#[test]
+fn a_hunt_until_no_follows_its_lists_a_renamed_match_and_a_new_host() {
+    let mut rig = Rig::start(3, 1, 2);
+    let publish = |rig: &Rig, entries: &[&str]| {
+        let list = json!({"kind": "text", "entries": entries});
+        rig.client.put("/v1/lists/bad", &list).unwrap().success().unwrap();
+    };
+    ["h0", "h1"].iter().for_each(|it| rig.set_facts(it, json!({"jar": it})));
+    eventually("the agents have read that", || rig.ask("jar == host").1["count"] == 2);
+    publish(&rig, &["h0"]);
+    rig.run(&[
+        "hunt",
+        "start",
+        "fix",
+        "jar in lists.bad",
+        "--select",
+        "{'jar': jar}",
+        "--until-no",
+        "--settle",
+        "1s",
+    ]);
+    await_field(&rig, "fix", "not_matched", 1);
+    await_field(&rig, "fix", "matched", 1);
+    publish(&rig, &["h0", "h1"]);
+    assert_eq!(await_field(&rig, "fix", "matched", 2)["lists"][0]["version"], 2);
+
+    assert!(rig.stop("h0", Signal::TERM));
+    rig.run(&["enrol", "agent", "--move", "--host", "lane", "--store", "s0", "--dir", "h0"]);
+    rig.run(&["enrol", "agent", "--host", "new", "--store", "s0", "--dir", "new"]);
+    await_field(&rig, "fix", "pending", 1);
+    assert_eq!(rig.run(&["hunt", "show", "fix", "--hosts", "matched"]), "h1\nlane");
+    rig.set_facts("h0", json!({"jar": "fixed"}));
+    rig.launch("h0");
+    await_field(&rig, "fix", "cleared", 1);
+    assert_eq!(verified_rows(&rig, "fix"), json!({"h0": "cleared", "h1": "matched"}));
+    rig.run(&["report", "--hunt", "fix", "--output", "report.html"]);
+    assert!(rig.run(&["verify", "report.html"]).starts_with("Valid report: 1 hunt"));
+
+    let rows = fs::read_to_string(rig.path("rows.jsonl")).unwrap();
+    fs::write(rig.path("rows.jsonl"), rows.replace(r#"{"jar":"#, r#"{"jar":"x","jar":"#)).unwrap();
+    assert!(
+        rig.refusal(&["verify", "rows.jsonl", "--fleet", "fleet.json"]).contains("a key twice")
+    );
 }
 
 #[test]
@@ -287,7 +386,7 @@ fn a_hunt_takes_back_the_no_of_a_host_that_turns_out_to_have_a_copy() {
     let mut rig = Rig::start(3, 1, 2);
     assert!(rig.stop("h1", Signal::TERM));
     rig.run(&["hunt", "start", "open", "patch == 'none'"]);
-    rig.run(&["hunt", "start", "done", "patch == 'none' && host == 'h0'"]);
+    rig.run(&["hunt", "start", "done", "patch == 'none' && host == 'h0'", "--settle", "1s"]);
     await_field(&rig, "open", "not_matched", 1);
     await_field(&rig, "done", "state", "closed");
     let copy = json!({"run": 1, "sign": "other_hardware", "machine": "copy", "running": true});
@@ -327,4 +426,46 @@ fn a_hunt_has_a_host_that_enrolled_just_before_it() {
     rig.run(&["enrol", "agent", "--host", "new", "--store", "s0", "--dir", "new"]);
     let hunt: Value = rig.run(&["hunt", "start", "all", "true", "--json"]).parse().unwrap();
     assert_eq!(hunt["pending"], 2);
+}
+
+#[test]
+fn no_hunt_expires_during_a_restore_and_one_that_it_lost_can_be_started_again() {
+    let mut rig = Rig::start(3, 1, 2);
+    assert!(rig.stop("h1", Signal::TERM));
+    rig.run(&["ledger", "--config", "fleet/q1/querier.toml", "retention", "1h"]);
+    rig.run(&["hunt", "start", "closed", "host == 'h0'"]);
+    rig.run(&["hunt", "start", "timed", "true", "--for", "1h"]);
+    await_field(&rig, "closed", "state", "closed");
+    ledger(&rig, "backup");
+    rig.run(&["hunt", "start", "lost", "true"]);
+    crate::regaining::pass_all_on(&rig, &["r0"]);
+    restart_from_backup(&mut rig);
+    crate::rollbacks::await_unconfirmed(&rig);
+
+    fake_clocks(&mut rig);
+    QUERIERS.iter().for_each(|it| set_clock(&rig, it, "+2h"));
+    await_field(&rig, "timed", "state", "closed");
+    // The leader looks for expired hunts every five seconds.
+    std::thread::sleep(std::time::Duration::from_secs(6));
+    await_field(&rig, "closed", "matched", 1);
+    eventually("it starts", || put(&rig.client, "lost", json!({"where": "true"})).0 == 200);
+    eventually("the other expires", || rig.client.get("/v1/hunts/closed").unwrap().status == 404);
+}
+
+#[test]
+fn a_slow_clock_does_not_make_a_host_that_has_just_started_look_settled() {
+    let mut rig = Rig::start(3, 1, 3);
+    let hosts = ["h0", "h1", "h2"];
+    fake_clocks(&mut rig);
+    // Each querier is slow once, so one that takes a notice is likely to be.
+    for querier in QUERIERS {
+        set_clock(&rig, querier, "-900");
+        hosts.iter().for_each(|it| assert!(rig.stop(it, Signal::TERM)));
+        hosts.iter().for_each(|it| rig.launch(it));
+        rig.run(&["hunt", "start", querier, "patch == 'none'"]);
+        assert_eq!(await_field(&rig, querier, "not_matched", 3)["unsure"], 3);
+        set_clock(&rig, querier, "+0");
+        // Until the others have read its clock again, two may seem slow.
+        std::thread::sleep(std::time::Duration::from_secs(3));
+    }
 }

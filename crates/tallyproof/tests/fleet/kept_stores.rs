@@ -64,6 +64,35 @@ fn a_destroyed_revocation_and_a_destroyed_monitor_come_back_from_a_keepsake() {
     rig.get("/v1/monitors/destroyed");
 }
 
+#[test]
+fn a_hunt_that_follows_a_destroyed_change_keeps_its_rows() {
+    let mut rig = Rig::start(5, 1, 2);
+    ["q4", "q5"].iter().for_each(|querier| _ = rig.stop(querier, Signal::TERM));
+    rig.client_for("destroyed", &["--role", "reader"]);
+    rig.run(&["hunt", "start", "incident", "true", "--select", "host"]);
+    eventually("it closes", || rig.get("/v1/hunts/incident")["state"] == "closed");
+    let rows = rig.run(&["hunt", "export", "incident"]);
+    assert_eq!(rows.lines().count(), 2);
+
+    QUERIERS.iter().for_each(|querier| _ = rig.stop(querier, Signal::KILL));
+    let dirs = QUERIERS.map(|querier| config(&rig, querier).data_dir);
+    dirs.iter().for_each(|dir| spoil(&dir.join("ledger"), "destroyed"));
+    std::mem::forget(restore::lose_keepsakes(&rig));
+    ["q1", "q2", "q3", "q4", "q5"].iter().for_each(|querier| rig.launch(querier));
+    eventually("the kept stores have been read", || {
+        let has_been_read = |(at, dir): (usize, &PathBuf)| {
+            let reply = rig.client.get_at(at, "/readyz");
+            if reply.is_ok_and(|it| String::from_utf8_lossy(&it.body).contains("kept-1")) {
+                fs::rename(dir.join("damaged"), dir.join("kept-1")).ok();
+            }
+            dir.join("kept-1/answers-are-saved").exists()
+        };
+        dirs.iter().enumerate().map(has_been_read).filter(|&it| it).count() > 0
+    });
+    rig.await_ready(0);
+    assert_eq!(rig.run(&["hunt", "export", "incident"]), rows);
+}
+
 fn spoil(store: &Path, text: &str) {
     let mut journal = fs::read(store.join("0.jnl")).unwrap();
     let places = journal.windows(text.len()).enumerate().filter(|it| it.1 == text.as_bytes());

@@ -117,15 +117,32 @@ fn a_report_is_checked_offline_and_holds_no_sensitive_value_unless_asked_to() {
 fn a_report_of_a_hunt_marks_partial_values_and_names_the_hosts_that_were_cleared() {
     let rig = Rig::start(3, 1, 2);
     let select = "[1, 0].map(it, 6 / it)";
-    rig.run(&["hunt", "start", "fix", QUESTION, "--for", "1d", "--until-no", "--select", select]);
+    rig.run(&[
+        "hunt",
+        "start",
+        "fix",
+        QUESTION,
+        "--for",
+        "1d",
+        "--until-no",
+        "--settle",
+        "1s",
+        "--select",
+        select,
+    ]);
     eventually("both hosts match", || rig.get("/v1/hunts/fix")["matched"] == 2);
     rig.set_facts("h1", json!({ "patch": "7.3" }));
     eventually("h1 is cleared", || rig.get("/v1/hunts/fix")["cleared"] == 1);
 
     let page = report(&rig, &["--hunt", "fix"]);
-    for words in
-        ["[6] (partial)", "Cleared hosts (1)", "<li>h1<", "At the end of each day", "result warn"]
-    {
+    for words in [
+        "[6] (partial)",
+        "Cleared hosts (1)",
+        "<li>h1<",
+        "Former matches",
+        "At the end of each day",
+        "result warn",
+    ] {
         assert!(page.contains(words), "the page lacks {words:?}");
     }
     assert!(rig.run(&["verify", "report.html"]).starts_with("Valid report: 1 hunt"));

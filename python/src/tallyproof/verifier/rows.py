@@ -30,6 +30,9 @@ class Row(msgspec.Struct, frozen=True, omit_defaults=True):
     hidden: tuple[str, ...] = ()
     """The sensitive facts that were taken out of the value."""
     proof: Json | None = None
+    state: str = "matched"
+    """How its machine stands in the hunt now: also `cleared`, `failed` or `pending`. No signature covers it."""
+    renamed_to: str | None = None
 
 
 @dataclass(frozen=True)
@@ -58,19 +61,21 @@ def verify_rows(rows: Iterable[Row | Json], fleet: Json | Registry, fleet_key: s
     registry = Registry.read(fleet)
     require(isinstance(registry, Whole), "a hunt's rows need the whole registry, and not an extract")
     trusted = registry.trusted_key(fleet_key)
-    hosts: set[str] = set()
+    hosts: set[tuple[str, object]] = set()
     signers: list[str] = []
     terms: Json = {}
     for number, given in enumerate(rows, 1):
         try:
             with rejecting_malformed("it"):
                 row = msgspec.convert(given, Row)
-                require(row.host not in hosts, f"it is a second one for {row.host!r}")
-                hosts.add(row.host)
+                # A name may have been revoked, and given to another machine.
+                machine = row.host, row.proof and row.proof["agent"]
+                require(machine not in hosts, f"it is a second one for {row.host!r}")
+                hosts.add(machine)
                 if row.proof is not None:
                     check_proof(row, row.proof, registry)
                     terms = terms or row.proof["hunt"]
-                    require(terms == row.proof["hunt"], "it is from another hunt")
+                    require(terms == row.proof["hunt"] | {"lists": terms["lists"]}, "it is from another hunt")
                     started_at = datetime.fromtimestamp(terms["started_s"], UTC)
                     signers.append(row.host)
         except (Rejected, msgspec.ValidationError) as reason:

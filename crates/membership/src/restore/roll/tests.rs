@@ -41,7 +41,8 @@ impl World {
     }
 
     fn gate(&self) -> Gate {
-        let restore = Restore { stage: Stage::Unconfirmed, tokens_known: false };
+        let restore =
+            Restore { stage: Stage::Unconfirmed, tokens_known: false, lacks_only_hunts: false };
         let word = Word::new(self.disk.word, self.doubted_below);
         Gate { word, restore: self.disk.is_marked.then_some(restore), unlocked_for: None }
     }

@@ -14,7 +14,7 @@ use tallyproof_hunting::report;
 use tallyproof_hunting::rows::{Matches, WhichRows};
 use tallyproof_hunting::shelf::Loaded;
 use tallyproof_hunting::stored::{now_s, time};
-use tallyproof_hunts::{AND_MORE, Row, SIGNED_MATCHES};
+use tallyproof_hunts::{AND_MORE, Row, RowState, SIGNED_MATCHES, Terms};
 use tallyproof_ledger::Ledger;
 use tallyproof_membership::registry::Fleet;
 use tallyproof_registry::Registry;
@@ -60,7 +60,8 @@ pub async fn sign(
     if which.sensitive {
         hunts.check_whole(&token, &definition)?;
     }
-    let (terms, marks, newest) = (definition.terms, sensitive::list(&ledger)?, fleet.newest());
+    let terms = Terms { lists: hunt.lists.clone(), ..definition.terms };
+    let (marks, newest) = (sensitive::list(&ledger)?, fleet.newest());
     let is_sensitive = match terms.texts().nth(1) {
         Some(select) => first_read(select, &marks).is_some(),
         None => terms.selects_all_facts() && !marks.is_empty(),
@@ -77,9 +78,9 @@ pub async fn sign(
             fleet_key: newest.registry.fleet_key,
             rotations: newest.registry.rotations.clone(),
             terms: json!(terms),
-            matched: names(HuntedState::Matched, matches),
-            cleared: names(HuntedState::Cleared, SIGNED_MATCHES.min(hunt.cleared as usize)),
-            pending: names(HuntedState::Pending, PENDING_NAMED),
+            matched: names(HuntedState::Matched, matches)?,
+            cleared: names(HuntedState::Cleared, SIGNED_MATCHES.min(hunt.cleared as usize))?,
+            pending: names(HuntedState::Pending, PENDING_NAMED)?,
             findings: (which.sensitive || !is_sensitive)
                 .then(|| findings(&ledger, &loaded, &registry, &hunt))
                 .transpose()?,
@@ -97,12 +98,12 @@ fn findings(
     hunt: &Hunt,
 ) -> Result<Findings, Refusal> {
     let paging = Paging { order: Some(Order::Rarest), ..Paging::default() };
-    let HuntValues { values, total, .. } = report::values(&loaded.results(), paging, registry);
+    let HuntValues { values, total, .. } = report::values(&loaded.results(), paging, registry)?;
     let counted = WhichRows { limit: Some(hunt.ever_matched), ..WhichRows::default() };
     let mut matches = Matches::new(ledger.clone(), Arc::clone(loaded), &counted)?;
     let mut signed = Vec::new();
     while (signed.len() as u64) < hunt.signed
-        && let Some(Row { host, value, partial, error, proof, .. }) =
+        && let Some(Row { host, value, partial, error, proof, state, .. }) =
             matches.next_row(registry, &[])?
     {
         let has_value = hunt.summary.select.is_some() && error.is_none();
@@ -113,6 +114,8 @@ fn findings(
             key: registry.agents[it.agent.index()].key,
             value: canonical(value.get()).filter(|_| has_value).unwrap_or_default() + more,
             signature: it.signature,
+            lists: Some(it.hunt.lists).filter(|it| *it != hunt.lists),
+            has_ended: state != RowState::Matched,
         }));
     }
     let rarest = values.into_iter().map(|it| it.counted).collect();

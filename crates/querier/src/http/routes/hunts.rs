@@ -13,6 +13,7 @@ use tallyproof_api::enrolment::Member;
 use tallyproof_api::hunts::{
     Hunt, HuntAnswers, HuntAsks, HuntHosts, HuntPage, HuntValues, HuntedState, NewHunt, Pending,
 };
+use tallyproof_api::monitor::Excuse;
 use tallyproof_api::token::Token;
 use tallyproof_asking::sweeper::Sweeper;
 use tallyproof_hunting::report::{self, FleetNow};
@@ -20,8 +21,8 @@ use tallyproof_hunting::rows::{Matches, WhichRows};
 use tallyproof_hunting::shelf::{Loaded, Shelf};
 use tallyproof_hunting::start::Started;
 use tallyproof_hunting::stored::Definition;
-use tallyproof_hunting::{calls, start};
-use tallyproof_hunts::{Hosts, MAX_REPLY_BYTES, Results, Row};
+use tallyproof_hunting::{calls, following, start};
+use tallyproof_hunts::{Hosts, MAX_REPLY_BYTES, Row, RowState};
 use tallyproof_membership::presence::Presence;
 use tallyproof_membership::presence::hosts::Snapshot;
 use tallyproof_overlay::Overlay;
@@ -45,7 +46,7 @@ pub const MAX_CALL_BYTES: usize = 2 * MAX_REPLY_BYTES + 1024;
 const NAME: &str = "a hunt's name";
 /// Rows are streamed in chunks of about this size, since a whole fleet's may be gigabytes.
 const CHUNK_BYTES: usize = 256 << 10;
-const COLUMNS: &str = "host,store,region,answered_at,signed,partial,error,value\r\n";
+const COLUMNS: &str = "host,store,region,answered_at,signed,partial,error,value,state\r\n";
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -61,7 +62,7 @@ pub struct WhichHunts {
 pub struct WhichHosts {
     #[param(inline)]
     state: HuntedState,
-    /// Of the pending hosts, only those that stand so now.
+    /// Of the pending hosts, only those that stand so now, or did when it closed.
     #[param(inline)]
     why: Option<Pending>,
     /// Of the matches, only those that have this element, given as JSON.
@@ -155,7 +156,7 @@ pub async fn list(
     for hunt in all.iter().skip(start).take(limit) {
         let counts = match hunt.final_counts {
             Some(counts) => counts,
-            None => shelf.load(hunt).await?.read(Results::counts).await,
+            None => shelf.counts(hunt).await?,
         };
         hunts.push(report::summary(hunt, counts));
     }
@@ -218,6 +219,25 @@ pub async fn stop(
     Ok(start::stop(&shelf.ledger, &token, &name).await.map(|()| StatusCode::NO_CONTENT)?)
 }
 
+/// Excuse matches from a hunt
+///
+/// For a hunt with `until_no`, whose matches count until they say no, even if they are revoked. These
+/// count as failed instead, unless they answer again. Needs whoever started it, or the admin role. The
+/// reply is 409 if a name is not that of a match, or of its store.
+#[utoipa::path(post, path = "/v1/hunts/{name}/excuse", tag = "hunts", operation_id = "excuse_matches",
+    params(("name" = String, Path)), request_body = Excuse,
+    responses((status = 204, description = "They count as failed.")))]
+pub async fn excuse(
+    State(hunts): State<Hunts>,
+    Analyst(token): Analyst,
+    Path(name): Path,
+    Body(excuse): Body<Excuse>,
+) -> Result<StatusCode, Refused> {
+    check_name(NAME, &name)?;
+    following::excuse(&hunts.shelf, &token, &name, excuse).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
 /// List a hunt's hosts
 #[utoipa::path(get, path = "/v1/hunts/{name}/hosts", tag = "hunts", operation_id = "hunt_hosts",
     params(("name" = String, Path), WhichHosts),
@@ -234,20 +254,23 @@ pub async fn hosts(
         (HuntedState::Pending, Some(why), None) => {
             let fleet =
                 FleetNow { registry: Arc::clone(&registry), snapshot: hunts.snapshot().await? };
-            let find = move || {
-                let pending = fleet.pending(&loaded.results());
-                pending.filter(|it| it.1 == why).map(|it| it.0.0).collect()
-            };
-            run_blocking(find).await
+            let ledger = hunts.shelf.ledger.clone();
+            let reasons =
+                run_blocking(move || report::reasons(&ledger, &definition, &loaded, &fleet));
+            reasons.await?.remove(&why).unwrap_or_default()
         }
         (HuntedState::Matched, None, value) => {
             hunts.check_whole(&token, &definition)?;
             let (ledger, which) =
                 (hunts.shelf.ledger.clone(), WhichRows { value, ..<_>::default() });
             let find = move || {
-                let mut matches = Matches::new(ledger, loaded, &which)?;
-                let found = std::iter::from_fn(|| matches.next_match().transpose());
-                found.map(|it| Ok(it?.0.agent.0)).collect::<Result<_, Refusal>>()
+                let (mut matches, mut hosts) =
+                    (Matches::new(ledger, Arc::clone(&loaded), &which)?, Hosts::new());
+                while let Some((found, _)) = matches.next_match()? {
+                    let (agent, state) = loaded.results().present(found.agent);
+                    hosts.extend((state == RowState::Matched).then_some(agent.0));
+                }
+                Ok::<_, Refusal>(hosts)
             };
             run_blocking(find).await?
         }
@@ -256,8 +279,9 @@ pub async fn hosts(
             return Err(Refusal::bad_request(reason).into());
         }
     };
-    let encode = move || tables::encode(&HuntHosts { hosts: report::names(agents, &registry) });
-    Ok(json_bytes(run_queued(encode).await.into()))
+    let encode =
+        move || report::names(agents, &registry).map(|hosts| tables::encode(&HuntHosts { hosts }));
+    Ok(json_bytes(run_queued(encode).await?.into()))
 }
 
 /// Count a hunt's values
@@ -275,13 +299,14 @@ pub async fn values(
 ) -> Result<Json<HuntValues>, Refused> {
     let (definition, loaded, registry) = hunts.find(&name).await?;
     hunts.check_whole(&token, &definition)?;
-    Ok(Json(loaded.read(move |it| report::values(it, paging, &registry)).await))
+    Ok(Json(loaded.read(move |it| report::values(it, paging, &registry)).await?))
 }
 
 /// Export a hunt's matches
 ///
 /// One row for each, in the order of saving, with `host`, `store`, `region`, `answered_at` and
 /// `value`, `partial` if that list may lack items, and an `error` if it has no value.
+/// A row stays once its host no longer matches, and `state` says how that stands now.
 /// The first 512 have a `proof`, for `tallyproof verify`.
 /// Needs the right to any sensitive fact that `select` reads.
 #[utoipa::path(get, path = "/v1/hunts/{name}/rows", tag = "hunts", operation_id = "hunt_rows",
@@ -335,11 +360,21 @@ impl RowFormat {
             to.push(b'\n');
             return Ok(());
         }
-        let Row { host, store, region, answered_at, value, partial, error, proof, .. } = row;
+        let Row { host, store, region, answered_at, value, partial, error, proof, state, .. } = row;
         let text = serde_json::from_str(value.get()).unwrap_or_else(|_| value.get().to_string());
         let (signed, error) = (proof.is_some().to_string(), error.clone().unwrap_or_default());
-        let cells =
-            [host, store, region, answered_at, &signed, &partial.to_string(), &error, &text];
+        let state = serde_json::json!(state).as_str().unwrap_or_default().to_string();
+        let cells = [
+            host,
+            store,
+            region,
+            answered_at,
+            &signed,
+            &partial.to_string(),
+            &error,
+            &text,
+            &state,
+        ];
         let mut csv = csv::WriterBuilder::new().terminator(csv::Terminator::CRLF).from_writer(to);
         csv.write_record(cells.map(|it| not_formula(it)))?;
         csv.flush()

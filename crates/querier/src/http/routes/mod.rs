@@ -152,6 +152,7 @@ fn documented() -> OpenApiRouter<AppState> {
         .routes(routes!(monitors::test))
         .routes(routes!(hunts::list))
         .routes(routes!(hunts::show, hunts::begin, hunts::stop))
+        .routes(routes!(hunts::excuse))
         .routes(routes!(hunts::hosts))
         .routes(routes!(hunts::values))
         .routes(routes!(hunts::rows))

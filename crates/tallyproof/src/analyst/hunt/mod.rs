@@ -11,7 +11,7 @@ use clap::{Args, Subcommand, ValueEnum};
 use serde_json::json;
 use tallyproof_api::client::{Client, Reply};
 use tallyproof_api::hunts::{self, HuntHosts, HuntedState, NewHunt, Pending};
-use tallyproof_api::monitor::Format;
+use tallyproof_api::monitor::{Excuse, Format};
 use tallyproof_daemon::cli::Connection;
 use tallyproof_hunts::ALL_FACTS;
 use tallyproof_question::Question;
@@ -59,6 +59,15 @@ enum Action {
         #[arg(long, value_name = "FILE")]
         fleet: Option<PathBuf>,
     },
+    /// Let a hunt with --until-no close without a no from these matches, which then count as failed
+    Excuse {
+        name: String,
+        #[arg(value_name = "HOST", required_unless_present = "stores")]
+        hosts: Vec<String>,
+        /// Every match in this store
+        #[arg(long = "store", value_name = "STORE")]
+        stores: Vec<String>,
+    },
     /// Close a hunt. Its results stay
     Stop {
         name: String,
@@ -84,8 +93,8 @@ struct Start {
     /// Take a returning host's no only once it has run for this long, such as 10m
     #[arg(long, value_name = "TIME", value_parser = seconds)]
     settle: Option<u32>,
-    /// Ask each host that matches or fails again until it says no, so that the hunt lists the work
-    /// that is left. --settle is then 10m, unless it is given
+    /// Ask each host that matches or fails again until its no has lasted for --settle, so that the hunt
+    /// lists the work that is left. That is then 10m, unless it is given
     #[arg(long)]
     until_no: bool,
     /// The URL to POST each new match to. Needs the admin role
@@ -145,6 +154,16 @@ impl Hunt {
             Action::Show(show) => show.run(&client, self.json),
             Action::Export { name, output, fleet } => {
                 rows::export(&client, &path(&name), output.as_deref(), fleet.as_deref())
+            }
+            Action::Excuse { name, hosts, stores } => {
+                let excuse = Excuse { hosts, stores };
+                client.post(&format!("{}/excuse", path(&name)), &excuse)?.success()?;
+                let reply = client.get(&path(&name))?.success()?;
+                Ok(if self.json {
+                    print_json(&reply.body)
+                } else {
+                    print([harmless(&reply.json::<hunts::Hunt>()?.headline)])
+                }?)
             }
             Action::Stop { name } => {
                 client.delete(&path(&name))?.success()?;

@@ -83,10 +83,12 @@ pub fn verify(file: &Path, registry: &Registry, fleet_key: Bytes<32>) -> Result<
         (1..).zip(serde_json::Deserializer::from_reader(open(file)?).into_iter::<Row>())
     {
         let row = row.with_context(|| format!("cannot read row {number}"))?;
-        ensure!(hosts.insert(row.host.clone()), "row {number} is a second one for {:?}", row.host);
+        // A name may have been revoked, and given to another machine.
+        let machine = (row.host.clone(), row.proof.as_ref().map(|it| it.agent));
+        ensure!(hosts.insert(machine), "row {number} is a second one for {:?}", row.host);
         if let Some(terms) = row.verify(registry).map_err(|it| anyhow!("row {number}: {it}"))? {
             ensure!(
-                hunt.get_or_insert_with(|| terms.clone()) == terms,
+                hunt.get_or_insert_with(|| terms.clone()).is_same_hunt(terms),
                 "row {number} is from another hunt"
             );
             signed.push(row.host);

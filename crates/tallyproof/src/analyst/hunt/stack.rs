@@ -21,7 +21,6 @@ use crate::arguments::{escaped, seconds};
 /// As `ask` exits for such answers.
 const SUSPECT: u8 = 3;
 const INCOMPLETE: u8 = 4;
-const MAX_UNHEARD_PERCENT: u64 = 2;
 /// A querier may fail meanwhile, and the others elect a leader.
 const RETRY_FOR: Duration = Duration::from_secs(15);
 
@@ -29,7 +28,7 @@ const RETRY_FOR: Duration = Duration::from_secs(15);
 ///
 /// This is a hunt that closes once the running hosts have answered, so `hunt show` and `hunt export`
 /// work on it afterwards. Exits with 4 if its time was up first, or no host gave an answer, and with 3
-/// if over 2% of its hosts are silent without notice.
+/// if over 2% of its hosts are unheard, or over 10% unheard or away.
 #[derive(Args)]
 #[command(after_help = r#"Examples:
   tallyproof stack 'processes.map(p, p.name)' --where 'role == "pos"'
@@ -98,7 +97,7 @@ impl Stack {
             Some(ClosedBecause::AllAnswered | ClosedBecause::RunningHostsAnswered)
         );
         let has_answers = counts.matched + counts.not_matched > lacking.sum();
-        Ok(match 100 * hunt.pending_running > MAX_UNHEARD_PERCENT * counts.hosts() {
+        Ok(match hunt.too_many_silent {
             _ if !is_whole || !has_answers => INCOMPLETE.into(),
             true => SUSPECT.into(),
             false => ExitCode::SUCCESS,

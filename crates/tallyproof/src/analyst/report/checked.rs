@@ -128,12 +128,17 @@ impl CheckedHunt {
         );
         let (signed, mut agents) =
             (statement.findings.iter().flat_map(|it| &it.signed), HashSet::new());
-        for SignedMatch { host, agent, key, value, signature } in signed {
+        for SignedMatch { host, agent, key, value, signature, lists, .. } in signed {
             ensure!(agents.insert(*agent), "{host:?} has signed twice");
+            let terms =
+                Terms { lists: lists.as_ref().unwrap_or(&terms.lists).clone(), ..terms.clone() };
             let is_valid = key.verify(&terms.signed_bytes(*agent, value), signature);
             ensure!(is_valid, "{host:?} did not sign this match with this value");
         }
-        ensure!(agents.len() as u64 <= shown.counts.matched, "more hosts signed than it counts");
+        ensure!(
+            agents.len() as u64 <= statement.hunt.ever_matched,
+            "more hosts signed than it counts"
+        );
         Ok(Self { statement, signer })
     }
 }

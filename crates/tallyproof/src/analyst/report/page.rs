@@ -5,7 +5,7 @@ use anyhow::Result;
 use askama::Template;
 use tallyproof_api::explain::{self, Tone};
 use tallyproof_api::figures::{number, plural};
-use tallyproof_api::hunt_statement::{SignedMatch, Statement};
+use tallyproof_api::hunt_statement::{Findings, SignedMatch, Statement};
 use tallyproof_api::hunts::{CauseCount, Hunt, HuntCounts};
 use tallyproof_api::period;
 use tallyproof_hunts::AND_MORE;
@@ -103,10 +103,16 @@ fn unsigned<'a>(notes: &'a [String], answer: &Answer) -> Vec<&'a String> {
 
 /// A hunt's matches in order of name, if it asked for values and every match signed.
 fn every_match(Statement { hunt, findings, .. }: &Statement) -> Option<Vec<&SignedMatch>> {
-    let mut signed = Vec::from_iter(&findings.as_ref()?.signed);
-    signed.sort_by_key(|it| &it.host);
+    let signed = signed_matches(findings.as_ref()?, false);
     let are_all = !signed.is_empty() && signed.len() as u64 == hunt.summary.counts.matched;
     (are_all && hunt.summary.select.is_some()).then_some(signed)
+}
+
+/// Those that still count, or those that have ended.
+fn signed_matches(findings: &Findings, have_ended: bool) -> Vec<&SignedMatch> {
+    let mut signed = Vec::from_iter(findings.signed.iter().filter(|it| it.has_ended == have_ended));
+    signed.sort_by_key(|it| &it.host);
+    signed
 }
 
 fn short_value(json: &str) -> String {

@@ -1,0 +1,98 @@
+//! How a hunt keeps up with the fleet and its lists, and what has become of each saved match.
+
+use roaring::RoaringBitmap;
+use tallyproof_registry::AgentId;
+use tallyproof_sketch::values::HOSTS_PER_VALUE;
+
+use super::Results;
+use crate::batch::Followed;
+use crate::row::RowState;
+use crate::terms::{HuntId, Tags, Terms};
+
+impl Results {
+    /// Each is in one state.
+    pub fn hosts(&self) -> RoaringBitmap {
+        &self.matched | &self.not_matched | &self.failed | &self.pending
+    }
+
+    /// What the hosts of this batch were asked.
+    pub fn terms_of_batch(&self, number: usize) -> Terms {
+        let later = self.earlier_lists.partition_point(|it| it.0 <= number);
+        let lists = self.earlier_lists.get(later).map_or(&self.terms.lists, |it| &it.1);
+        Terms { lists: lists.clone(), ..self.terms.clone() }
+    }
+
+    /// For the host of a row: what its machine is now, and how that stands.
+    pub fn present(&self, mut agent: AgentId) -> (AgentId, RowState) {
+        while let Some(&next) = self.successors.get(&agent) {
+            agent = next;
+        }
+        let states = [
+            (&self.matched, RowState::Matched),
+            (&self.not_matched, RowState::Cleared),
+            (&self.failed, RowState::Failed),
+        ];
+        let state = states.into_iter().find(|it| it.0.contains(agent.0));
+        (agent, state.map_or(RowState::Pending, |it| it.1))
+    }
+
+    /// Up to ten of the `count` matches that have an element.
+    pub fn holders(&self, text: &str, count: u64) -> Vec<AgentId> {
+        let (first, wanted) = (self.texts.first_holders(text), HOSTS_PER_VALUE.min(count as usize));
+        let Some(number) = self.texts.number(text).filter(|_| first.len() < wanted) else {
+            return first.into();
+        };
+        let held = self.held.iter().filter(|it| it.1.binary_search(&number).is_ok());
+        held.map(|it| *it.0).filter(|it| self.matched.contains(it.0)).take(wanted).collect()
+    }
+
+    pub(super) fn follow(&mut self, at_s: i64, followed: Followed) {
+        let Followed { saying_no, joined, successors, lists } = followed;
+        self.saying_no.extend(saying_no.into_iter().map(|it| (AgentId(it), at_s)));
+        for (old, new) in successors.into_iter().filter(|(old, new)| old < new) {
+            self.succeed(old, new);
+        }
+        self.pending |= joined;
+        if let Some(lists) = lists {
+            let earlier = std::mem::replace(&mut self.terms.lists, lists);
+            self.earlier_lists.push((self.next_batch(), earlier));
+            self.asked = asked(&self.terms, &self.tags);
+            let said_no = self.not_matched.clone();
+            self.take_out(&said_no);
+            self.pending |= said_no;
+            (self.saying_no, self.rests) = Default::default();
+            self.drop_unsaved();
+        }
+    }
+
+    /// A match passes to the successor. Any other answer does not, since the labels or the disk differ.
+    fn succeed(&mut self, old: AgentId, new: AgentId) {
+        let both = RoaringBitmap::from([old.0, new.0]);
+        let is_a_match = !self.matched.is_disjoint(&both);
+        self.take_out(&both);
+        for agent in [old, new] {
+            self.waiting.remove(&agent);
+            self.forget(agent);
+        }
+        if let Some(elements) = self.held.remove(&old) {
+            self.held.entry(new).or_insert(elements);
+        }
+        if self.ever_matched.contains(old.0) {
+            self.successors.insert(old, new);
+        }
+        let marks = [&mut self.ever_matched, &mut self.partial].into_iter();
+        for hosts in marks.chain(self.without_value.values_mut()) {
+            if hosts.remove(old.0) {
+                hosts.insert(new.0);
+            }
+        }
+        match is_a_match {
+            true => self.count_as_matches(&[new.0].into()),
+            false => _ = self.pending.insert(new.0),
+        }
+    }
+}
+
+pub(super) fn asked(terms: &Terms, tags: &Tags) -> (HuntId, Vec<u8>) {
+    (terms.id(), terms.pack(tags).unwrap_or_default())
+}
