@@ -114,3 +114,19 @@ fn a_process_has_its_parents_name_its_start_and_the_libraries_that_were_deleted_
     assert_eq!(holds(&format!("p.deleted_libraries == [{library:?}]")), Some(true));
     child.wait().unwrap();
 }
+
+#[test]
+fn the_keys_of_a_directory_services_users_are_found_and_never_denied() {
+    let facts = facts_of(&[
+        ("etc/nsswitch.conf", "passwd: files winbind"),
+        ("etc/ssh/sshd_config", "AuthorizedKeysFile '/var/all keys/%u.pub'"),
+        ("home/SHOPS/clerk/.ssh/authorized_keys", KEY),
+        ("var/all keys/porter.pub", KEY),
+    ]);
+    let users = facts["ssh_keys"].as_array().unwrap().iter().map(|it| &it["user"]);
+    assert_eq!(Vec::from_iter(users), ["clerk", "porter"]);
+    assert_eq!(verdict("size(ssh_keys) > 2", &facts), None);
+    let unused =
+        facts_of(&[("etc/nsswitch.conf", "passwd: sss [NOTFOUND=continue] files systemd")]);
+    assert_eq!(verdict("size(ssh_keys) > 0", &unused), Some(false));
+}

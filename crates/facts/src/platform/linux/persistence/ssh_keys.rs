@@ -13,6 +13,11 @@ use super::super::local_users::User;
 use super::MAX_ITEMS;
 
 const USUAL_FILES: [&str; 2] = [".ssh/authorized_keys", ".ssh/authorized_keys2"];
+/// Any other source of users in `nsswitch.conf` is taken for a directory service.
+const LOCAL_SERVICES: [&str; 7] =
+    ["files", "compat", "systemd", "altfiles", "mymachines", "usrfiles", "cache"];
+const DIRECTORY_SERVICE: &str =
+    "it takes users from a directory service, whose homes may be anywhere";
 const KEY_TYPES: [&[u8]; 4] = [b"ssh-", b"ecdsa-", b"sk-", b"rsa-"];
 
 /// Root's come first, so that no other user can crowd them out.
@@ -20,14 +25,25 @@ pub fn all(users: &[User], files: &mut Files) -> Vec<Value> {
     let number = |it: &User| it.uid.map_or("*".into(), |it| it.to_string());
     let mut accounts =
         Vec::from_iter(users.iter().map(|it| [it.name.clone(), it.home.clone(), number(it)]));
-    // Those of a directory service are not in /etc/passwd.
-    for home in files.names_in("/home".as_ref()) {
-        if users.iter().all(|it| home != Path::new(&it.home)) {
-            accounts.push([name_of(&home), home.to_string_lossy().into(), "*".into()]);
+    // Those of a directory service are not in /etc/passwd, and their homes may be in a domain's folder.
+    for outer in files.names_in("/home".as_ref()) {
+        if users.iter().all(|it| outer != Path::new(&it.home)) {
+            let inner =
+                files.names_in(&outer).into_iter().filter(|it| !name_of(it).starts_with('.'));
+            let homes = [outer].into_iter().chain(inner);
+            accounts
+                .extend(homes.map(|it| [name_of(&it), it.to_string_lossy().into(), "*".into()]));
         }
     }
     accounts.sort_by_key(|it| it[2] != "0");
     let (patterns, mut keys) = (patterns(files), Vec::new());
+    // Such a user may have keys and no home.
+    let known = BTreeSet::from_iter(accounts.iter().map(|it| it[0].clone()));
+    let named = BTreeSet::from_iter(patterns.iter().flat_map(|it| users_named_by(it, files)));
+    accounts.extend(named.difference(&known).map(|it| [it.clone(), String::new(), "*".into()]));
+    if has_directory_service(files) {
+        files.gap = files.gap.or(Some(DIRECTORY_SERVICE));
+    }
     for [user, home, uid] in &accounts {
         let [name, home] = [user, home].map(|it| glob::Pattern::escape(it));
         let filled = |it: &String| {
@@ -37,8 +53,13 @@ pub fn all(users: &[User], files: &mut Files) -> Vec<Value> {
                 .replace("%U", uid)
                 .replace('\0', "%")
         };
-        let patterns =
-            patterns.iter().map(|it| Path::new(&home).join(filled(it).trim_start_matches("~/")));
+        let has_its_place = |it: &&String| {
+            !home.is_empty() || it.starts_with('/') && it.to_lowercase().contains("%u")
+        };
+        let patterns = patterns
+            .iter()
+            .filter(has_its_place)
+            .map(|it| Path::new(&home).join(filled(it).trim_start_matches("~/")));
         for path in BTreeSet::from_iter(patterns.flat_map(|it| files.matching(&it))) {
             let text = files.text(&path).unwrap_or_default();
             let key =
@@ -54,6 +75,52 @@ pub fn all(users: &[User], files: &mut Files) -> Vec<Value> {
     keys
 }
 
+/// Those that have a file at a `pattern` such as `/etc/ssh/keys/%u`.
+fn users_named_by(pattern: &str, files: &mut Files) -> Vec<String> {
+    let mut names = pattern.split('/').enumerate().filter(|_| pattern.starts_with('/'));
+    let Some((at, name)) = names.find(|it| it.1.contains("%u") || it.1.contains("%U")) else {
+        return Vec::new();
+    };
+    let paths = files.matching(pattern.replace("%u", "*").replace("%U", "*").as_ref());
+    let (before, after) = name.split_once("%u").unwrap_or_default();
+    let user = |path: &PathBuf| {
+        Some(path.iter().nth(at)?.to_str()?.strip_prefix(before)?.strip_suffix(after)?.into())
+    };
+    paths.iter().filter_map(user).collect()
+}
+
+/// Some systems name `sss` whether or not it has been set up.
+fn has_directory_service(files: &mut Files) -> bool {
+    let text = files.text("/etc/nsswitch.conf".as_ref()).unwrap_or_default();
+    let lines = text.lines().filter_map(|it| it.split('#').next()?.trim().strip_prefix("passwd:"));
+    lines.flat_map(str::split_whitespace).any(|service| match service {
+        "sss" => ["sssd.conf", "conf.d/*.conf"].iter().any(|it| {
+            let paths = files.matching(&Path::new("/etc/sssd").join(it));
+            paths.iter().any(|it| files.find(it).is_some())
+        }),
+        _ => !service.contains(['[', ']', '=']) && !LOCAL_SERVICES.contains(&service),
+    })
+}
+
+/// The values on a line of sshd's config, which has both kinds of quotes.
+fn arguments(line: &str) -> Vec<String> {
+    let (mut all, mut word, mut quote) = (Vec::new(), None::<String>, None);
+    let mut letters = line.chars().peekable();
+    while let Some(letter) = letters.next() {
+        let is_escaped = |it: &char| "'\"\\".contains(*it) || *it == ' ' && quote.is_none();
+        match letter {
+            '\\' if let Some(it) = letters.next_if(is_escaped) => {
+                word.get_or_insert_default().push(it)
+            }
+            '#' if word.is_none() && quote.is_none() => break,
+            ' ' | '\t' if quote.is_none() => all.extend(word.take()),
+            '"' | '\'' if quote.is_none_or(|it| it == letter) => quote = quote.xor(Some(letter)),
+            _ => word.get_or_insert_default().push(letter),
+        }
+    }
+    all.into_iter().chain(word).collect()
+}
+
 /// The usual files, and all that sshd's config names for any user.
 fn patterns(files: &mut Files) -> BTreeSet<String> {
     let (mut patterns, mut read) = (BTreeSet::from(USUAL_FILES.map(String::from)), BTreeSet::new());
@@ -64,9 +131,7 @@ fn patterns(files: &mut Files) -> BTreeSet<String> {
             read.insert(path.clone()).then(|| files.text(&path)).flatten().unwrap_or_default();
         for (keyword, rest) in text.lines().filter_map(|it| it.trim().split_once([' ', '\t', '=']))
         {
-            let values = words(rest.trim_start_matches([' ', '\t', '=']))
-                .take_while(|it| !it.starts_with('#'));
-            let values = values.map(|it| it.replace('"', ""));
+            let values = arguments(rest.trim_start_matches([' ', '\t', '='])).into_iter();
             if keyword.eq_ignore_ascii_case("AuthorizedKeysFile") {
                 patterns.extend(values.filter(|it| it != "none"));
             } else if keyword.eq_ignore_ascii_case("Include") {
