@@ -77,8 +77,10 @@ pub fn own_program(name: &str) -> io::Result<Command> {
     Ok(command)
 }
 
+/// If so, it takes that name. The kernel has named it `exe`, after the link that it was run by.
 pub fn is_called(name: &str) -> bool {
-    env::args_os().next().is_some_and(|it| it == name)
+    let is_so = env::args_os().next().is_some_and(|it| it == name);
+    is_so.then(|| fs::write("/proc/self/comm", name).ok()).is_some()
 }
 
 pub fn lower_priority() {

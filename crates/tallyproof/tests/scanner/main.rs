@@ -635,3 +635,18 @@ fn a_file_that_is_renamed_all_the_time_is_no_gap_for_a_path_that_it_never_has() 
         assert_eq!(verdicts, vec!["clean"; scans], "{limits}");
     }
 }
+
+#[test]
+fn a_scanner_has_a_name_that_says_what_it_is() {
+    use std::os::unix::process::CommandExt;
+    // It waits for its job until its input ends.
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tallyproof"));
+    command.arg0("tallyproof-scanner").stdin(std::process::Stdio::piped());
+    let mut scanner = command.stdout(std::process::Stdio::null()).spawn().unwrap();
+    let (name, began) = (format!("/proc/{}/comm", scanner.id()), Instant::now());
+    while fs::read_to_string(&name).unwrap() != "tallyproof-scan\n" {
+        assert!(began.elapsed() < Duration::from_secs(30), "it has not taken its name");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    scanner.wait().unwrap();
+}
