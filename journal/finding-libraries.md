@@ -61,6 +61,5 @@ Reading every process's maps every 3 s for `deleted_libraries` was not tried, si
 
 ## What is left
 
-- One damaged archive keeps a host from saying no about any library, and Go's toolchain ships some as test data.
-- Containers' system packages are not listed, and tar archives are not opened.
+- [A later change](every-reading-of-a-library.md) dealt with groups, damaged archives, tar and containers.
 - The Windows side compiles, and was not run.

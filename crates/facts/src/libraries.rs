@@ -3,6 +3,7 @@
 //! A walk of the disk costs far more than an idle agent may. So the host is scanned often only while
 //! questions read the list, and otherwise as seldom as keeps that cost small.
 
+use std::fmt::from_fn;
 use std::fs::File;
 use std::io::{self, Read, Seek};
 use std::path::PathBuf;
@@ -14,7 +15,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use tallyproof_indicators::scanner::libraries::{Job, Library, Listed};
 use tallyproof_indicators::{Limits, scanner};
-use tallyproof_question::{Cell, Covered, Rows};
+use tallyproof_question::{BEFORE_CLUES, Cell, Covered, Rows};
 
 use crate::Config;
 use crate::age::{LIBRARIES_S, MARGIN};
@@ -121,7 +122,11 @@ impl Libraries {
 
     /// The fact `library_scan`.
     pub fn scan(&self) -> Value {
-        let (state, reason) = match self.0.latest().map(|it| it.listed.gap.clone()) {
+        let (state, reason) = match self
+            .0
+            .latest()
+            .map(|it| it.listed.gap.iter().chain(it.listed.gaps.values()).next().cloned())
+        {
             Ok(None) => ("complete", None),
             Ok(gap) => ("partial", gap),
             Err(None) => ("pending", None),
@@ -134,7 +139,7 @@ impl Libraries {
     /// The fact `libraries`.
     pub fn to_json(&self) -> Option<Value> {
         let mut all = Vec::new();
-        let add = |Library { ecosystem, name, version, path }: Library<&str>| {
+        let add = |Library { ecosystem, name, version, path, .. }: Library<&str>| {
             let mut library = json!({ "ecosystem": ecosystem.name(), "name": name, "path": path });
             version.into_iter().for_each(|it| library["version"] = it.into());
             all.push(library);
@@ -154,19 +159,22 @@ impl Libraries {
             self.0.wake.notify_one();
         }
         let Ok(list) = self.0.latest() else { return Covered::Nothing };
-        let gap = list.listed.gap.clone();
+        let Listed { gap, gaps, .. } = list.listed.clone();
         let read = rows.map_or(Ok(()), |rows| {
-            self.0.each(list, |Library { ecosystem, name, version, path }| {
+            self.0.each(list, |Library { ecosystem, name, version, path, clues }| {
+                let with_clues =
+                    from_fn(|out| write!(out, "{name}{BEFORE_CLUES}{}", clues.unwrap_or_default()));
                 rows.push(&[
                     ("ecosystem", Some(Cell::Text(ecosystem.name()))),
-                    ("name", Some(Cell::Text(name))),
+                    ("name", Some(clues.map_or(Cell::Text(name), |_| Cell::Shown(&with_clues)))),
                     ("path", Some(Cell::Text(path))),
                     ("version", version.map(Cell::Text)),
                 ]);
             })
         });
         let unread = read.err().map(|it| format!("its list of libraries cannot be read: {it}"));
-        unread.or(gap).map_or(Covered::All, Covered::Part)
+        let gaps = gaps.into_iter().map(|(ecosystem, reason)| (ecosystem.name().into(), reason));
+        unread.or(gap).map_or_else(|| Covered::AllBut(gaps.collect()), Covered::Part)
     }
 }
 

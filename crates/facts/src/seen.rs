@@ -1,5 +1,6 @@
 //! What is read only for a question that needs it, and so costs an idle agent nothing: `seen`, from
-//! the files that `tallyproof-recorder` keeps, the list of libraries, and processes' deleted ones.
+//! the files that `tallyproof-recorder` keeps, the list of libraries, processes' deleted ones, and
+//! containers' packages.
 
 use std::collections::BTreeSet;
 use std::fmt::from_fn;
@@ -10,10 +11,10 @@ use std::{fs, io};
 use jiff::Timestamp;
 use serde_json::Value;
 use tallyproof_history::{Cause, Direction, Gap, Kind, Moment, Reading, Sighting, Tally};
-use tallyproof_question::{Cell, Covered, DELETED_LIBRARIES, Record, Rows};
+use tallyproof_question::{Cell, Container, Covered, DELETED_LIBRARIES, Record, Rows};
 
 use crate::patient::Patient;
-use crate::platform::deleted_libraries;
+use crate::platform::{containers, deleted_libraries};
 use crate::{Config, Libraries};
 
 /// What to give [`Host::with_record`](tallyproof_question::Host::with_record).
@@ -23,6 +24,7 @@ pub fn record(config: &Config, libraries: Option<Arc<Libraries>>) -> Arc<dyn Rec
     Arc::new(Recorded {
         root: config.root.clone(),
         processes: Patient::default(),
+        containers: Patient::default(),
         directory: config.history.clone(),
         disk: Patient::default(),
         libraries,
@@ -33,6 +35,7 @@ struct Recorded {
     root: PathBuf,
     /// Reading a process's maps can wait for its memory.
     processes: Patient<Vec<Option<BTreeSet<String>>>>,
+    containers: Patient<Vec<Container>>,
     directory: PathBuf,
     disk: Patient<Reading>,
     libraries: Option<Arc<Libraries>>,
@@ -48,6 +51,11 @@ impl Record for Recorded {
         {
             paths.into_iter().for_each(|it| process[DELETED_LIBRARIES] = Value::from_iter(it));
         }
+    }
+
+    fn containers(&self) -> io::Result<Vec<Container>> {
+        let root = self.root.clone();
+        self.containers.wait_for(move || containers(&root))
     }
 
     fn libraries(&self, rows: Option<&mut Rows<'_>>) -> Covered {

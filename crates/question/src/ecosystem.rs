@@ -45,6 +45,16 @@ impl Ecosystem {
         }
     }
 
+    /// False if no library here can have this name.
+    pub(crate) fn could_name(self, name: &str) -> bool {
+        match self {
+            Self::Maven => !name.contains(['/', '@']),
+            Self::Npm => !name.contains(':') && (name.starts_with('@') || !name.contains('/')),
+            Self::PyPI => !name.contains([':', '/', '@']),
+            Self::Go => !name.contains([':', '@']),
+        }
+    }
+
     /// `None` if either is no version here.
     pub fn order(self, installed: &str, asked: &str) -> Option<Ordering> {
         let is_readable = |it: &&str| it.len() <= MAX_VERSION_BYTES && it.is_ascii();

@@ -7,6 +7,7 @@ use crate::gaps::{self, Gaps};
 use crate::installed::Choices;
 use crate::kind::Kind;
 use crate::library::MAX_ARGUMENTS;
+use crate::library_names::LibraryName;
 use crate::list::hits::{Hits, NOTING_STEPS};
 use crate::list::{self, Lists};
 use crate::marks::Mark;
@@ -14,9 +15,9 @@ use crate::meter::Meter;
 use crate::operators::{self, Operator};
 use crate::packed::PackedMap;
 use crate::plan::{Goal, Loop, MAX_NESTED_LOOPS, Node};
-use crate::texts;
 use crate::value::{List, Map, Value};
-use crate::version::without_epoch;
+use crate::version::{in_each_reading, readings_in, without_epoch};
+use crate::{texts, unread};
 
 pub fn verdict<'a>(
     plan: &'a Node,
@@ -224,6 +225,14 @@ impl<'a, S: Scope<'a>> Evaluation<'a, S> {
             }
             Node::Call(function, arguments) => self.call(function, arguments),
             Node::Matches(text, pattern) => match self.value(text)? {
+                value @ Value::Marked(..) if let Some(all) = readings_in(value) => {
+                    let test =
+                        |it: Value<'a>| pattern.is_match(it.text().unwrap_or_default(), meter);
+                    in_each_reading(all, &test).map(Value::Bool)
+                }
+                value if let Some(name) = LibraryName::of(value) => {
+                    name.matches(pattern, meter).map(Value::Bool)
+                }
                 Value::Marked(text, Mark::Version(_)) if let Some(rest) = without_epoch(text) => {
                     Ok(Value::Bool(
                         pattern.is_match(text, meter)? || pattern.is_match(rest, meter)?,
@@ -308,6 +317,9 @@ impl<'a, S: Scope<'a>> Evaluation<'a, S> {
             Value::Map(map) => map.keys(),
             other => return Err(Failure::WrongType(body.goal.name(), other.kind(), None)),
         };
+        if let Some(gaps) = self.scope.gaps() {
+            gaps.narrow(|ecosystem| unread::bears_on(body, ecosystem, self.scope, self.meter))?;
+        }
         let hits = self.scope.hits();
         match &body.goal {
             Goal::All => settle(false, hits, range.items().map(|item| self.admits(body, item))),

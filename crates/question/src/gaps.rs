@@ -10,11 +10,13 @@ use crate::error::{Failure, Outcome};
 use crate::evaluate::{self, Scope};
 use crate::fact::FACT_GAPS;
 use crate::installed::Choices;
+use crate::marks::member;
 use crate::meter::Meter;
 use crate::operators::Operator;
 use crate::packed::PackedMap;
 use crate::plan::{Goal, Loop, Node};
 use crate::signature_sources::{Sought, Source};
+use crate::unread::UNREAD;
 use crate::value::{List, Map, Value};
 
 pub struct Gaps<'a> {
@@ -29,6 +31,8 @@ pub struct Gaps<'a> {
 enum Gap<'a> {
     /// Any item may be missing, for this reason. Of a number: it may be higher.
     Any(&'a [u8]),
+    /// Only items of these ecosystems may be missing. Each has its reason.
+    In(PackedMap<'a>),
     /// The signatures that only this source gives are missing.
     Source(Source),
 }
@@ -77,11 +81,17 @@ pub fn known_value<'a>(
 impl<'a> Gaps<'a> {
     /// `None` if the facts with these `names` have none.
     pub fn of(facts: PackedMap<'a>, names: &[String], sought: Sought) -> Option<Self> {
-        let mut gaps = Vec::new();
+        let (mut gaps, unread) = (Vec::new(), facts.get(UNREAD.as_bytes()).unwrap_or(Value::Null));
         if let Some(Value::Map(Map::Packed(named))) = facts.get(FACT_GAPS.as_bytes()) {
             for (path, reason) in (0..named.len()).map(|at| named.entry(at)) {
                 let reason = reason.text().unwrap_or(path);
-                gaps.push((path, Gap::Any(reason)));
+                gaps.push((
+                    path,
+                    match member(unread, str::from_utf8(path).unwrap_or_default()) {
+                        Some(Value::Map(Map::Packed(only))) if only.len() > 0 => Gap::In(only),
+                        _ => Gap::Any(reason),
+                    },
+                ));
             }
         }
         gaps.extend(Source::lacking(facts).map(|it| (&b"signatures"[..], Gap::Source(it))));
@@ -125,12 +135,24 @@ impl<'a> Gaps<'a> {
         outcome
     }
 
+    /// For a loop that has just read its list. It forgets a gap in ecosystems that do not bear on it.
+    pub fn narrow(&self, bears: impl Fn(&'a str) -> Outcome<'a, bool>) -> Outcome<'a, ()> {
+        let mut operands = self.operands.get();
+        let Some((0, Gap::In(only))) = operands.gap else { return Ok(()) };
+        operands.gap = None;
+        for (ecosystem, reason) in (0..only.len()).map(|at| only.entry(at)) {
+            if operands.gap.is_none() && bears(str::from_utf8(ecosystem).unwrap_or_default())? {
+                operands.gap = Some((0, Gap::Any(reason.text().unwrap_or(ecosystem))));
+            }
+        }
+        self.operands.set(operands);
+        Ok(())
+    }
+
     /// Fails if the value of the whole expression is itself known only in part.
     fn check_result(&self) -> Outcome<'a, ()> {
-        match self.operands.take().gap {
-            Some((_, Gap::Any(reason))) => Err(Failure::Incomplete(reason)),
-            _ => Ok(()),
-        }
+        let reason = self.operands.take().gap.and_then(|it| it.1.reason());
+        reason.map_or(Ok(()), |it| Err(Failure::Incomplete(it)))
     }
 
     fn gap_of(&self, value: Value<'a>) -> Option<Gap<'a>> {
@@ -148,7 +170,7 @@ impl<'a> Gaps<'a> {
     ) -> Outcome<'a, Option<Gap<'a>>> {
         let Some((place, gap)) = operands.gap else { return Ok(None) };
         let reason = match (gap, node, operands.first[0]) {
-            (Gap::Any(reason), ..) => reason,
+            (Gap::Any(_) | Gap::In(_), ..) => gap.reason().unwrap_or_default(),
             (Gap::Source(source), Node::Operator(Operator::In, _), Some(name))
                 if Sought::paid_for(name, meter)?.needs(source) =>
             {
@@ -184,6 +206,17 @@ impl<'a> Gaps<'a> {
     }
 }
 
+impl<'a> Gap<'a> {
+    /// `None` for a source, which spoils only what asks for it.
+    fn reason(self) -> Option<&'a [u8]> {
+        match self {
+            Self::Any(reason) => Some(reason),
+            Self::In(only) => only.entry(0).1.text(),
+            Self::Source(_) => None,
+        }
+    }
+}
+
 impl<'a> Operands<'a> {
     fn add(&mut self, value: Value<'a>, gap: Option<Gap<'a>>) {
         if let Some(slot) = self.first.get_mut(self.count) {
@@ -191,7 +224,7 @@ impl<'a> Operands<'a> {
         }
         self.gap = match (self.gap, gap) {
             (None, gap) => gap.map(|it| (self.count, it)),
-            (Some(_), Some(gap @ Gap::Any(_))) => Some((usize::MAX, gap)),
+            (Some(_), Some(gap @ (Gap::Any(_) | Gap::In(_)))) => Some((usize::MAX, gap)),
             (earlier, _) => earlier,
         };
     }

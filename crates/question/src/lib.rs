@@ -36,6 +36,7 @@ mod kind;
 mod known_part;
 mod labels;
 mod library;
+mod library_names;
 mod lint;
 pub mod list;
 mod lower;
@@ -59,6 +60,7 @@ mod spelled;
 pub mod spelling;
 mod suggest;
 mod texts;
+mod unread;
 mod value;
 mod version;
 
@@ -67,16 +69,17 @@ pub use ecosystem::Ecosystem;
 pub use error::{EvalError, QuestionError};
 pub use fact::{FACT_GAPS, Fact};
 pub use host::Host;
+pub use library_names::{BEFORE_CLUES, GO_COMMANDS, GO_LIBRARY, is_surely_named};
 pub use lint::{Lint, lint, refuse_slips};
 pub use list::Lists;
 pub use on_demand::{DELETED_LIBRARIES, LIBRARIES, SYSTEM_PACKAGES};
 pub use packed::extend::Cell;
 pub use partial::Prospect;
-pub use seen::{Covered, Record, Rows, SEEN, SEEN_LISTS};
+pub use seen::{Container, Covered, Record, Rows, SEEN, SEEN_LISTS};
 pub use shapes::LOCAL_PROTOCOLS;
 pub use signature_sources::SIGNATURE_SOURCES;
 pub use suggest::nearest;
-pub use version::{Scheme, compare_versions};
+pub use version::{BETWEEN_READINGS, Scheme, UNKNOWN_READING, compare_versions};
 
 /// The longest expression, so that a signed query fits one datagram.
 pub const MAX_EXPRESSION_BYTES: usize = 768;

@@ -1,7 +1,8 @@
 //! The budget of one evaluation. It counts work instead of reading a clock, so that a busy host
 //! gives the same verdict as an idle one.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 
 use bumpalo::Bump;
 
@@ -25,6 +26,9 @@ pub struct Meter {
     /// Further steps, which only searches of lists can use.
     list_steps_left: Cell<usize>,
     scratch: Bump,
+    /// The libraries that were costly to rule out, by their lists' addresses. Every Go program has
+    /// `stdlib`, for which a list may have hundreds of entries.
+    pub cleared: RefCell<BTreeSet<(usize, Vec<u8>)>>,
 }
 
 impl Meter {
@@ -36,7 +40,13 @@ impl Meter {
         let [steps_left, bytes_left] =
             [MAX_STEPS, MAX_SCRATCH_BYTES].map(|it| Cell::new(it + host.more_steps()));
         let list_steps_left = Cell::new(LIST_STEPS_PER_STEP * steps_left.get());
-        Self { steps_left, bytes_left, list_steps_left, scratch: Bump::new() }
+        Self {
+            steps_left,
+            bytes_left,
+            list_steps_left,
+            scratch: Bump::new(),
+            cleared: RefCell::default(),
+        }
     }
 
     pub fn with_at_most(steps: usize) -> Self {
@@ -45,6 +55,7 @@ impl Meter {
             bytes_left: Cell::new(MAX_SCRATCH_BYTES),
             list_steps_left: Cell::new(0),
             scratch: Bump::new(),
+            cleared: RefCell::default(),
         }
     }
 

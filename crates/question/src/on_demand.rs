@@ -1,16 +1,21 @@
 //! The facts that are put together for one question, since they are too large or too costly to
 //! keep ready: `libraries`, `system_packages` and each process's `deleted_libraries`.
 
+use std::collections::BTreeMap;
+
 use crate::installed::VERSIONS;
 use crate::marks::{self, items, member, text};
 use crate::packed::extend::{Cell, Extended, ListWriter, write_map};
 use crate::seen::{may_notice, other_gaps};
+use crate::unread::UNREAD;
 use crate::value::{Map, Value};
-use crate::{Covered, FACT_GAPS, Host, Question, Record, Rows, packed, shapes};
+use crate::{Container, Covered, FACT_GAPS, Host, Question, Record, Rows, packed, shapes};
 
 pub const LIBRARIES: &str = "libraries";
 pub const SYSTEM_PACKAGES: &str = "system_packages";
 pub const DELETED_LIBRARIES: &str = "deleted_libraries";
+/// A member of a source rpm whose epoch, if its version has one, is only that of its packages.
+pub(crate) const EPOCH: &str = "epoch";
 /// Enough to compare the version of every library once.
 const STEPS_PER_BYTE_OF_LIBRARIES: usize = 3;
 const PROCESSES: &str = "processes";
@@ -44,9 +49,10 @@ impl Question {
     }
 
     pub(crate) fn with_demanded(&self, host: &Host, record: Option<&dyn Record>) -> Host {
-        let (mut facts, mut gaps) = (Extended::new(host.facts(), 4), other_gaps(host));
+        let (mut facts, mut gaps) = (Extended::new(host.facts(), 5), other_gaps(host));
         let (had, demand) = (Value::Map(Map::Packed(host.facts())), self.demand);
         let mut more_steps = host.more_steps();
+        let mut coverage = Vec::new();
         let has_own = member(had, LIBRARIES).is_some();
         if let Some(record) = record.filter(|_| (demand.libraries || demand.gaps) && !has_own) {
             let out = facts.insert(LIBRARIES);
@@ -60,19 +66,29 @@ impl Question {
             if covered == Covered::Nothing || !demand.libraries {
                 facts.remove(LIBRARIES);
             }
-            if let Covered::Part(reason) = covered {
-                gaps.insert(LIBRARIES.into(), reason.into());
-                packed::write_value(&gaps.into(), facts.insert(FACT_GAPS));
-            }
+            coverage.push((LIBRARIES, covered));
         }
         if demand.system_packages {
             facts.remove(SYSTEM_PACKAGES);
             if let Some(release) = release(had).filter(|_| member(had, VERSIONS[0][0]).is_some()) {
                 let out = facts.insert(SYSTEM_PACKAGES);
-                let start = out.len();
-                write_system_packages(had, &release, out);
+                let (start, mut list) = (out.len(), ListWriter::new(out));
+                write_system_packages(had, &release, "/", &mut list);
+                coverage.extend(record.map(|it| (SYSTEM_PACKAGES, write_contained(it, &mut list))));
+                list.finish();
                 more_steps += out.len() - start;
             }
+        }
+        if coverage.iter().any(|it| it.1.gap().is_some()) {
+            let mut unread = serde_json::Map::new();
+            for (list, covered) in coverage {
+                gaps.extend(covered.gap().map(|it| (list.into(), it.into())));
+                if let Covered::AllBut(ecosystems) = covered {
+                    unread.insert(list.into(), serde_json::Value::from_iter(ecosystems));
+                }
+            }
+            packed::write_value(&gaps.into(), facts.insert(FACT_GAPS));
+            packed::write_value(&unread.into(), facts.insert(UNREAD));
         }
         if let Some((record, list)) =
             record.zip(member(had, PROCESSES)).filter(|_| demand.deleted_libraries)
@@ -97,11 +113,37 @@ fn release(facts: Value<'_>) -> Option<String> {
     })
 }
 
+/// A container whose packages were not read is a gap in its own release.
+fn write_contained(record: &dyn Record, list: &mut ListWriter<'_>) -> Covered {
+    let containers = match record.containers() {
+        Ok(containers) => containers,
+        Err(error) => return Covered::Part(format!("its containers cannot be read: {error}")),
+    };
+    let (mut unread, mut unknown) = (BTreeMap::new(), None);
+    for Container { path, os, packages } in containers {
+        let problem = packages
+            .as_ref()
+            .err()
+            .map(|it| format!("it has not read the packages of the container at {path}: {it}"));
+        let (mut facts, mut bytes) = (packages.unwrap_or_default(), Vec::new());
+        facts.insert("os".into(), os);
+        packed::write_value(&facts.into(), &mut bytes);
+        let facts = packed::read_value(&bytes);
+        match (release(facts), problem) {
+            (Some(release), None) => write_system_packages(facts, &release, &path, list),
+            (Some(release), Some(problem)) => _ = unread.insert(release, problem),
+            (None, problem) => {
+                unknown = problem.or(Some(format!("the container at {path} names no system")))
+            }
+        }
+    }
+    unknown.map_or(Covered::AllBut(unread), Covered::Part)
+}
+
 /// Every version of every source, and of each package that no source shares its name with.
-fn write_system_packages(facts: Value<'_>, release: &str, out: &mut Vec<u8>) {
+fn write_system_packages(facts: Value<'_>, release: &str, path: &str, list: &mut ListWriter<'_>) {
     let [built, sources] = VERSIONS.map(|names| names.map(|it| member(facts, it)));
     let others = Vec::from_iter(items(member(facts, "other_packages")));
-    let mut list = ListWriter::new(out);
     for ([oldest, newer], unless_in) in [(sources, None), (built, sources[0])] {
         let Some(Value::Map(Map::Packed(oldest))) = oldest else { continue };
         for (name, version) in (0..oldest.len()).map(|at| oldest.entry(at)) {
@@ -123,11 +165,17 @@ fn write_system_packages(facts: Value<'_>, release: &str, out: &mut Vec<u8>) {
                     ("ecosystem", ecosystem),
                     ("manager", manager),
                     ("name", name),
+                    ("path", path),
                     ("version", version),
                 ];
+                // A source rpm's own name has no epoch, so only a package of that name settles it.
+                let is_guess =
+                    manager == "rpm" && built[0].is_some_and(|it| member(it, name).is_none());
+                let doubt = is_guess.then_some((EPOCH, "unknown"));
+                let mut members = Vec::from_iter(members.into_iter().chain(doubt));
+                members.sort_unstable();
                 write_map(members.into_iter(), |it, out| Cell::Text(it).write(out), list.item());
             }
         }
     }
-    list.finish();
 }

@@ -5,6 +5,7 @@
 //! members that the question can tell are there. A gap in the period becomes one in `fact_gaps`.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 
 use serde_json::{Map as JsonMap, Value as Json};
 use smallvec::SmallVec;
@@ -37,8 +38,22 @@ pub trait Record: Send + Sync {
         Covered::Nothing
     }
 
+    /// The running containers that have packages of their own.
+    fn containers(&self) -> std::io::Result<Vec<Container>> {
+        Ok(Vec::new())
+    }
+
     /// Adds that member to each of `processes` for which it can be read.
     fn add_deleted_libraries(&self, _processes: &mut [Json]) {}
+}
+
+pub struct Container {
+    /// Where the host sees its root.
+    pub path: String,
+    /// As that fact of a host.
+    pub os: Json,
+    /// The facts about packages that a host would have, or why they were not read.
+    pub packages: Result<JsonMap<String, Json>, String>,
 }
 
 /// How much of a period a record covers.
@@ -47,8 +62,21 @@ pub enum Covered {
     All,
     /// With the reason.
     Part(String),
+    /// Only items of these ecosystems may be missing. Each has its reason.
+    AllBut(BTreeMap<String, String>),
     /// The host keeps no such record.
     Nothing,
+}
+
+impl Covered {
+    /// Why a list may lack items.
+    pub(crate) fn gap(&self) -> Option<&str> {
+        match self {
+            Self::Part(reason) => Some(reason),
+            Self::AllBut(ecosystems) => ecosystems.values().next().map(String::as_str),
+            Self::All | Self::Nothing => None,
+        }
+    }
 }
 
 /// Takes the entries of one list.
@@ -75,7 +103,11 @@ impl Rows<'_> {
         let covered = read(&mut rows);
         let is_cut = rows.list.as_ref().is_some_and(|it| it.bytes() > MAX_PACKED_BYTES);
         rows.list.into_iter().for_each(ListWriter::finish);
-        if is_cut && covered == Covered::All { Covered::Part(TOO_LARGE.into()) } else { covered }
+        if is_cut && matches!(covered, Covered::All | Covered::AllBut(_)) {
+            Covered::Part(TOO_LARGE.into())
+        } else {
+            covered
+        }
     }
 
     /// Every entry of a list must name the same members, in alphabetical order.
@@ -155,9 +187,8 @@ impl Question {
                 let covered = Rows::fill(is_read(name).then_some(out), shape, is_needed, read);
                 has_record = has_record.max(Some(covered != Covered::Nothing));
                 let reason = match covered {
-                    Covered::All => None,
-                    Covered::Part(reason) => Some(reason),
                     Covered::Nothing => Some(format!("it keeps no record of {name}")),
+                    _ => covered.gap().map(String::from),
                 };
                 gaps.extend(reason.map(|it| (format!("{SEEN}.{name}"), it.into())));
             }

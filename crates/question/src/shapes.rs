@@ -147,8 +147,14 @@ const AUTOSTART: Members = &[
 ];
 const LIBRARY: Members =
     &[("name", Text), ("version", Text), ("ecosystem", OneOf(&Ecosystem::NAMES)), ("path", Text)];
-const SYSTEM_PACKAGE: Members =
-    &[("name", Text), ("version", Text), ("ecosystem", Text), ("manager", Text)];
+const SYSTEM_PACKAGE: Members = &[
+    ("name", Text),
+    ("version", Text),
+    ("ecosystem", Text),
+    ("manager", Text),
+    ("epoch", OneOf(&["unknown"])),
+    ("path", Text),
+];
 const LIBRARY_SCAN: Members = &[
     ("state", OneOf(&["pending", "complete", "partial", "failed"])),
     ("reason", Text),

@@ -4,8 +4,8 @@ use std::net::Ipv6Addr;
 
 use memchr::memmem;
 
-use crate::ecosystem::{Ecosystem, folded};
 use crate::error::{Failure, Outcome};
+use crate::library_names::LibraryName;
 use crate::marks::{KEPT_NAME_BYTES, Mark};
 use crate::meter::Meter;
 use crate::spelled::{Edge, Part, Spelled};
@@ -60,6 +60,9 @@ pub fn has<'a>(
 ) -> Outcome<'a, Option<bool>> {
     let (Some(text), Some(wanted)) = (whole.text(), part.text()) else { return Ok(None) };
     let is_found = match (whole, part) {
+        (Marked(_, Mark::Version(_)), _) if let Some(all) = version::readings_in(whole) => {
+            return has_in_each_reading(all, part, place, meter).map(Some);
+        }
         (Marked(_, Mark::Program | Mark::AnyCase | Mark::System | Mark::Library(_)), _) => {
             find_in_any_case(text, wanted, place, meter)?
         }
@@ -72,12 +75,27 @@ pub fn has<'a>(
     };
     Ok(Some(match (whole, part) {
         _ if is_found => true,
+        _ if let Some(name) = LibraryName::of(whole)
+            && name.has(str::from_utf8(wanted).unwrap_or_default(), place, meter)? =>
+        {
+            true
+        }
         (Marked(_, mark), _) if has_in_other_form(text, mark, wanted, place, meter)? => true,
         (_, Value::Spelled(literal)) if has_other_spelling(text, literal, place, meter)? => true,
         (Marked(_, Mark::CutName), _) if place != Place::Start => return Err(CUT_NAME),
         (Value::Text(_), Value::Spelled(literal)) => differs_in_case(literal, text, place, meter)?,
         _ => false,
     }))
+}
+
+#[cold]
+fn has_in_each_reading<'a>(
+    all: (&'a str, version::Rules),
+    part: Value<'a>,
+    place: Place,
+    meter: &Meter,
+) -> Outcome<'a, bool> {
+    version::in_each_reading(all, &|it| Ok(has(it, part, place, meter)? == Some(true)))
 }
 
 /// Fails if only its case keeps `literal` from being found, and both may be domains. Else it is false.
@@ -129,6 +147,15 @@ fn is_also_known_as<'a>(value: Value<'a>, other: Value<'a>, meter: &Meter) -> Ou
         // A version such as 1.2.3.4 is no address.
         Value::Spelled(_) if matches!(other, Marked(_, Mark::Version(_))) => Ok(false),
         Value::Spelled(literal) => covers(literal, asked, meter),
+        _ if let Some(all) = version::readings_in(value) => {
+            version::in_each_reading(all, &|it| equal(it, other, meter))
+        }
+        _ if let Some(name) = LibraryName::of(value) => {
+            meter.spend(
+                (value.text().map_or(0, <[u8]>::len) + asked.len()) / SCANNED_BYTES_PER_STEP,
+            )?;
+            name.is(str::from_utf8(asked).unwrap_or_default())
+        }
         Marked(text, Mark::Version(rules)) => version::equal((text, rules), other, meter),
         Marked(name, mark) => has_in_other_form(name, mark, asked, Place::Whole, meter),
         _ => Ok(false),
@@ -157,14 +184,6 @@ fn has_in_other_form(
         }
         (Mark::CutName, Place::Whole | Place::Start) => {
             Ok(cut(part) == text.strip_suffix(HALF_A_LETTER).unwrap_or(text))
-        }
-        (Mark::Library(ecosystem), Place::Whole) => {
-            meter.spend((text.len() + part.len()) / SCANNED_BYTES_PER_STEP)?;
-            let [ours, theirs] = [text, part].map(|it| str::from_utf8(it).unwrap_or_default());
-            Ok(ecosystem.is_same(ours, theirs))
-        }
-        (Mark::Library(Ecosystem::PyPI), _) => {
-            find(text, folded(pay_for_reading(part, meter)?).as_bytes(), place, meter)
         }
         (Mark::AnyCase, Place::Whole) => find_in_any_case(text, part, place, meter),
         (Mark::System, Place::Whole) => Ok(find_in_any_case(text, part, place, meter)?

@@ -3,6 +3,7 @@
 use chrono::{DateTime, FixedOffset, TimeDelta};
 
 use crate::kind::Kind;
+use crate::library_names::BEFORE_CLUES;
 use crate::marks::Mark;
 use crate::packed::{PackedList, PackedMap};
 use crate::spelled::Spelled;
@@ -37,6 +38,9 @@ impl<'a> Value<'a> {
     #[inline(always)]
     pub fn text(self) -> Option<&'a [u8]> {
         match self {
+            Self::Marked(whole, Mark::Library(_)) => {
+                Some(memchr::memchr(BEFORE_CLUES as u8, whole).map_or(whole, |at| &whole[..at]))
+            }
             Self::Text(text) | Self::Marked(text, _) => Some(text),
             Self::Spelled(literal) => Some(literal.text.as_bytes()),
             _ => None,

@@ -3,7 +3,7 @@
 use proptest::prelude::*;
 use serde_json::{Value, json};
 use tallyproof_question::list::{List, ListKind, encode};
-use tallyproof_question::{Ecosystem, Host, Question, lint};
+use tallyproof_question::{Covered, Ecosystem, Host, Question, Record, Rows, lint};
 
 const LOG4J: &str = "org.apache.logging.log4j:log4j-core";
 const ANY_LISTED: &str =
@@ -209,4 +209,104 @@ fn a_package_is_not_denied_by_a_list_that_gives_its_architecture() {
         assert_eq!(in_text(entry), None, "{entry:?}");
     }
     assert_eq!(in_text(&["libc6-dev:amd64", "libc6.1", "xz-libs2.x86_64"]), Some(false));
+}
+
+#[test]
+fn a_search_of_a_librarys_name_tries_each_spelling_and_fails_if_a_missing_group_may_matter() {
+    const BARE: &str = "coil-web\0org.coilframework.web";
+    for (ecosystem, own, search, expected) in [
+        ("Maven", LOG4J, "startsWith('log4j')", Some(true)),
+        ("Maven", LOG4J, "matches('^log4j-')", Some(true)),
+        ("Maven", LOG4J, "startsWith('org.coilframework:')", Some(false)),
+        ("Maven", BARE, "startsWith('org.coilframework:')", None),
+        ("Maven", BARE, "contains('coilframework')", None),
+        ("Maven", BARE, "matches('^org[.]coilframework:')", None),
+        ("Maven", BARE, "endsWith(':coil-web')", Some(true)),
+        ("Maven", BARE, "startsWith('org.apache.logging')", Some(false)),
+        ("Maven", BARE, "startsWith('org.coilframework:coil-jdbc')", Some(false)),
+        ("Maven", BARE, "size() == 8", Some(true)),
+        ("PyPI", "django\0Django", "matches('^Django')", Some(true)),
+    ] {
+        let host = with_library(ecosystem, own, Some("1.0.0"));
+        assert_eq!(holds(&format!("l.name.{search}"), &host), expected, "{own} {search}");
+    }
+}
+
+#[test]
+fn a_list_finds_a_library_by_any_reading_and_fails_where_readings_disagree() {
+    const JOINED: &str = "org.shop.tilldb\0org.shop";
+    for (ecosystem, own, version, entry, expected) in [
+        ("Maven", JOINED, "1.0", "Maven org.shop:tilldb <2", Some(true)),
+        ("Maven", JOINED, "1.0", "Maven com.other:tilldb <2", None),
+        ("Maven", JOINED, "2.0", "Maven com.other:tilldb <2", Some(false)),
+        ("Maven", LOG4J, "160 or 1.60", "Maven log4j-core <1.67", None),
+        ("Maven", LOG4J, "160 or 1.60", "Maven log4j-core >=1.2 <1.5", Some(false)),
+        ("Maven", LOG4J, "160 or 1.60", "Maven log4j-core >=1.2", Some(true)),
+        ("Go", "x.io/net", "0.0.0 or unknown", "Go x.io/net >=9", None),
+        ("Go", "x.io/net", "0.0.0 or unknown", "Go x.io/net", Some(true)),
+        ("Go", "x.io/net", "0.1.0", "Go x.io/net/http2 <0.2.0", None),
+        ("Go", "x.io/net", "0.1.0", "Go x.io/network <0.2.0", Some(false)),
+        ("Go", "stdlib", "1.21.0", "Go net/http <1.22.0", None),
+    ] {
+        let host = with_library(ecosystem, own, Some(version));
+        assert_eq!(is_listed(&host, &[entry]), expected, "{own} {version} {entry}");
+    }
+    let host = with_library("Maven", LOG4J, Some("160 or 1.60"));
+    for test in [
+        "version(l.version) < '1.67.0'",
+        "l.version == '1.60.0'",
+        "l.version.startsWith('1.')",
+        "l.version.matches('^160')",
+    ] {
+        assert_eq!(holds(test, &host), None, "{test}");
+    }
+}
+
+#[test]
+fn a_gap_in_one_ecosystem_spoils_only_the_lists_that_may_name_one_of_its_libraries() {
+    struct CutJar;
+    impl Record for CutJar {
+        fn read(&self, _: &str, _: Option<u32>, _: &mut Rows<'_>) -> Covered {
+            Covered::Nothing
+        }
+
+        fn libraries(&self, _: Option<&mut Rows<'_>>) -> Covered {
+            Covered::AllBut([("Maven".into(), "a jar is damaged".into())].into())
+        }
+    }
+    let host = host(json!({"os": {"id": "debian", "version": "12"}, "packages": {}}));
+    let host = host.with_record(std::sync::Arc::new(CutJar));
+    assert_eq!(is_listed(&host, &["npm a", "* @a/b", "debian:12 a"]), Some(false));
+    assert_eq!(
+        [["npm a", "Maven a:b"], ["npm a", "* b"]].map(|it| is_listed(&host, &it)),
+        [None; 2]
+    );
+}
+
+#[test]
+fn a_source_rpm_is_not_judged_by_an_epoch_that_was_guessed() {
+    for (version, fixed, expected) in [
+        ("2.03.24-2.el9", "9:2.03.21-3.el9", Some(false)),
+        ("2.03.24-2.el9", "9:2.03.28-6.el9", Some(true)),
+        ("32:2.03.24-2.el9", "9:2.03.28-6.el9", None),
+    ] {
+        let host = with_source(("rocky", "9.5"), "rpm", "volumes", version);
+        assert_eq!(
+            is_listed(&host, &[&format!("rocky:9 volumes <{fixed}")]),
+            expected,
+            "{version}"
+        );
+    }
+}
+
+#[test]
+fn many_programs_with_one_much_listed_library_are_judged_within_the_budget() {
+    let program = |version: &str| json!({"ecosystem": "Go", "name": "stdlib", "version": version, "path": "/a"});
+    let entries = Vec::from_iter((0..300).map(|it| format!("Go stdlib >=1.0.0 <1.20.{it}")));
+    let entries = Vec::from_iter(entries.iter().map(String::as_str));
+    for (last, is_affected) in [("1.21.0", false), ("1.19.0", true)] {
+        let libraries = [vec![program("1.21.0"); 100], vec![program(last)]].concat();
+        let host = host(json!({"libraries": libraries, "os": {"id": "debian"}, "packages": {}}));
+        assert_eq!(is_listed(&host, &entries), Some(is_affected));
+    }
 }

@@ -30,7 +30,9 @@ pub enum Wanted<'a> {
     All,
     /// Those whose files were under these paths, and those in memory.
     ForHashes(&'a [PathBuf]),
-    /// The same, but those in memory only if the paths take in [`MEMORY`].
+    /// The same, and any that is open, since its reader looks no further than the start of most.
+    ForLibraries(&'a [PathBuf]),
+    /// As for hashes, but those in memory only if the paths take in [`MEMORY`].
     ForRules(&'a [PathBuf]),
 }
 
@@ -54,7 +56,7 @@ struct Programs<'a, V> {
 pub fn visit(scope: &Scope, wanted: Wanted, reach: Reach, visitor: &mut impl Visitor) {
     let places = match wanted {
         Wanted::All => Vec::new(),
-        Wanted::ForHashes(paths) | Wanted::ForRules(paths) => {
+        Wanted::ForHashes(paths) | Wanted::ForLibraries(paths) | Wanted::ForRules(paths) => {
             paths.iter().map(|it| scope.resolve(it).unwrap_or_else(|_| it.clone())).collect()
         }
     };
@@ -132,7 +134,8 @@ impl<V: Visitor> Programs<'_, V> {
             let Ok(path) = fs::read_link(&link) else { continue };
             let path = path.to_string_lossy();
             if path.ends_with(DELETED) && self.wants(&path) && self.reaches(&link) {
-                self.file_if(may_be_script(&link), link, &path);
+                let takes_any = matches!(self.wanted, Wanted::ForLibraries(_));
+                self.file_if(if takes_any { Ok(true) } else { may_be_script(&link) }, link, &path);
             }
         }
         Ok(())
@@ -170,7 +173,7 @@ impl<V: Visitor> Programs<'_, V> {
         let is_wanted = match self.wanted {
             Wanted::All => true,
             _ if !path.ends_with(DELETED) => false,
-            Wanted::ForHashes(_) if path.starts_with(IN_MEMORY) => true,
+            Wanted::ForHashes(_) | Wanted::ForLibraries(_) if path.starts_with(IN_MEMORY) => true,
             Wanted::ForRules(_) if path.starts_with(IN_MEMORY) => {
                 let memory = self.scope.locate(MEMORY.as_ref());
                 is_within(&memory) && !self.scope.excludes(&memory)

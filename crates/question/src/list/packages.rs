@@ -11,8 +11,10 @@ use super::{List, ListKind, MAX_ENTRY_BYTES};
 use crate::ecosystem::{COMPARING_STEPS, folded};
 use crate::error::{Failure, Outcome};
 use crate::kind::Kind;
+use crate::library_names::LibraryName;
 use crate::marks::{Mark, member, text};
 use crate::meter::Meter;
+use crate::on_demand::EPOCH;
 use crate::source_names::{architectures, before_architecture};
 use crate::spelled::Spelled;
 use crate::value::Value;
@@ -26,8 +28,12 @@ const NO_RELEASE: Failure<'static> =
 const OTHER_FIXES: Failure<'static> = Failure::Incomplete(
     b"it has the listed fixes of its point release, which may not be for all that its release lacks",
 );
+const NO_EPOCH: Failure<'static> =
+    Failure::Incomplete(b"it has packages of a listed source rpm, which do not settle its epoch");
 /// Reading one entry takes these.
 const READING_STEPS: usize = 20;
+/// A library that so many entries name is judged once for each version.
+const COSTLY_ENTRIES: usize = 8;
 
 /// One entry, such as `npm left-pad >=1.1.0 <1.3.0`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -167,7 +173,29 @@ impl Affected {
         [Some(&*self.name), bare].into_iter().flatten().any(|it| it.eq_ignore_ascii_case(name))
     }
 
+    /// For a source rpm whose own epoch, if it shows one, was guessed.
+    fn has_version_in_any_epoch(
+        &self,
+        version: Option<Value<'_>>,
+        meter: &Meter,
+    ) -> Outcome<'static, bool> {
+        let bare = |it: &str| it.split_once(':').map_or(it, |it| it.1).to_owned();
+        let bounds = self.bounds.iter().map(|(bound, limit)| (*bound, bare(limit))).collect();
+        let holds = Self { bounds, ..self.clone() }.has_version(version, meter)?;
+        let has_guess = version.and_then(Value::text).and_then(without_epoch).is_some();
+        if has_guess && self.has_version(version, meter)? != holds {
+            Err(NO_EPOCH)
+        } else {
+            Ok(holds)
+        }
+    }
+
     fn has_version(&self, version: Option<Value<'_>>, meter: &Meter) -> Outcome<'static, bool> {
+        if let Some(all) =
+            version.and_then(version::readings_in).filter(|_| !self.bounds.is_empty())
+        {
+            return version::in_each_reading(all, &|it| self.has_version(Some(it), meter));
+        }
         let Some(value @ Value::Marked(text, Mark::Version(rules))) = version else {
             return if self.bounds.is_empty() { Ok(true) } else { Err(NO_VERSION) };
         };
@@ -242,15 +270,28 @@ impl List<'_> {
         let Some((ecosystem, name)) = text(package, "ecosystem").zip(text(package, "name")) else {
             return Err(Failure::WrongType("in", Kind::Map, Some(Kind::List)));
         };
-        let (library, mut entries) = (Ecosystem::named(ecosystem), self.named_like(name, meter)?);
-        entries.retain(|it| match library {
-            Some(library) => library.is_same(name, &it.name),
-            None => it.is_system_package(name),
-        });
+        let library = member(package, "name").and_then(LibraryName::of);
+        let version = member(package, "version");
+        let identity = || {
+            let words = [ecosystem, library?.whole(), text(package, "version")?];
+            Some((std::ptr::from_ref(self).addr(), words.join("\n").into_bytes()))
+        };
+        let is_cleared =
+            |all: &BTreeSet<_>| !all.is_empty() && identity().is_some_and(|it| all.contains(&it));
+        if is_cleared(&meter.cleared.borrow()) {
+            return meter.spend_on_list(SEARCH_STEPS).map(|()| None);
+        }
+        let mut entries = self.named_like(name, library, meter)?;
+        let is_costly = entries.len() >= COSTLY_ENTRIES;
+        let is_named = |it: &Affected| match library {
+            Some(library) => library.is(&it.name),
+            None => Ok(it.is_system_package(name)),
+        };
+        entries.retain(|it| !matches!(is_named(it), Ok(false)));
         let is_of_this_system = |it: &Affected| matches!(&it.origin, Origin::System(own) if own.split_once(':').is_some_and(|it| it.0 == ecosystem && it.1 != "*"));
         let lacks_release = entries.iter().any(is_of_this_system);
         entries.retain(|it| match library {
-            Some(library) => [Origin::Any, Origin::Library(library)].contains(&it.origin),
+            Some(library) => [Origin::Any, Origin::Library(library.ecosystem)].contains(&it.origin),
             None => it.origin.covers(ecosystem),
         });
         // A point release with long support has fixes of its own, which are numbered lower. But a list does
@@ -265,38 +306,93 @@ impl List<'_> {
         let closest = entries.iter().map(closeness).max().unwrap_or(0);
         let (own, broader): (Vec<_>, Vec<_>) =
             entries.into_iter().partition(|it| [0, closest].contains(&closeness(it)));
-        let version = member(package, "version");
-        let is_clear_of = |entries: &[Affected]| {
-            every(entries.iter().map(|it| it.has_version(version, meter).map(|it| !it)))
+        let has_version = match member(package, EPOCH) {
+            Some(_) => Affected::has_version_in_any_epoch,
+            None => Affected::has_version,
         };
+        let is_meant = |it| every([has_version(it, version, meter), is_named(it)].into_iter());
+        let is_clear_of =
+            |entries| every(<[Affected]>::iter(entries).map(|it| is_meant(it).map(|it| !it)));
         if is_clear_of(&own)? {
             is_clear_of(&broader)?.then_some(()).ok_or(OTHER_FIXES)?;
+            meter.cleared.borrow_mut().extend(is_costly.then(identity).flatten());
             return if lacks_release { Err(NO_RELEASE) } else { Ok(None) };
         }
         let words = ["name", "version", "path"].into_iter().filter_map(|it| text(package, it));
+        // That is the host itself.
+        let words = words.filter(|it| *it != "/");
         Ok(Some(Vec::from_iter(words).join(" ").into_bytes().into()))
     }
 
     /// An entry of this name, whatever its origin and versions.
-    pub(super) fn find_name(&self, name: &str, meter: &Meter) -> Outcome<'static, Option<Key>> {
-        let is_same = |it: &&Affected| match it.origin {
-            Origin::Library(ecosystem) => ecosystem.is_same(name, &it.name),
-            Origin::System(_) => it.is_system_package(name),
-            Origin::Any => {
-                it.is_system_package(name)
-                    || Ecosystem::ALL.iter().any(|any| any.is_same(name, &it.name))
+    pub(super) fn find_name(
+        &self,
+        name: &str,
+        library: Option<LibraryName<'_>>,
+        meter: &Meter,
+    ) -> Outcome<'static, Option<Key>> {
+        let mut outcome = Ok(None);
+        for entry in self.named_like(name, library, meter)? {
+            let is_as = |ecosystem| {
+                let own = library.filter(|it| it.ecosystem == ecosystem);
+                own.map_or(Ok(ecosystem.is_same(name, &entry.name)), |it| it.is(&entry.name))
+            };
+            let is_same = match entry.origin {
+                Origin::Library(ecosystem) => is_as(ecosystem),
+                Origin::System(_) => Ok(entry.is_system_package(name)),
+                Origin::Any if entry.is_system_package(name) => Ok(true),
+                Origin::Any => every(Ecosystem::ALL.into_iter().map(|it| is_as(it).map(|it| !it)))
+                    .map(|it| !it),
+            };
+            match is_same {
+                Ok(true) => return Ok(Some(entry.key())),
+                Ok(false) => {}
+                Err(doubt) => outcome = Err(doubt),
             }
-        };
-        Ok(self.named_like(name, meter)?.iter().find(is_same).map(Affected::key))
+        }
+        outcome
     }
 
-    fn named_like(&self, name: &str, meter: &Meter) -> Outcome<'static, Vec<Affected>> {
-        meter.spend_on_list(SEARCH_STEPS + name.len())?;
-        let start = start_of_key(name);
-        let read = |key: Key| {
-            meter.spend_on_list(READING_STEPS + key.len() / 4)?;
-            Affected::parse(&self.entry(&key)).ok_or(UNREADABLE)
+    /// False if no entry can be about a package of this `ecosystem`, whatever its name.
+    pub(crate) fn may_have_package_of(
+        &self,
+        ecosystem: &str,
+        meter: &Meter,
+    ) -> Outcome<'static, bool> {
+        let library = Ecosystem::named(ecosystem);
+        let may_be = |it: Affected| match (library, &it.origin) {
+            (Some(library), Origin::Any) => library.could_name(&it.name),
+            (Some(library), origin) => *origin == Origin::Library(library),
+            // A system that names no release may be any.
+            (None, Origin::System(own)) if own.split(':').next() == Some(ecosystem) => true,
+            (None, origin) => origin.covers(ecosystem),
         };
-        self.searched.starting_with(start.as_bytes()).map(read).collect()
+        for entry in self.entries() {
+            meter.spend_on_list(READING_STEPS)?;
+            if self.kind != ListKind::Packages || Affected::parse(&entry).is_none_or(may_be) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn named_like(
+        &self,
+        name: &str,
+        library: Option<LibraryName<'_>>,
+        meter: &Meter,
+    ) -> Outcome<'static, Vec<Affected>> {
+        let artifacts = library.into_iter().flat_map(LibraryName::endings);
+        let folders = library.into_iter().flat_map(LibraryName::folders);
+        let starts = [name].into_iter().chain(artifacts).map(start_of_key);
+        let mut found = Vec::new();
+        for start in starts.chain(folders.map(|it| folded(it) + "/")) {
+            meter.spend_on_list(SEARCH_STEPS + start.len())?;
+            for key in self.searched.starting_with(start.as_bytes()) {
+                meter.spend_on_list(READING_STEPS + key.len() / 4)?;
+                found.push(Affected::parse(&self.entry(&key)).ok_or(UNREADABLE)?);
+            }
+        }
+        Ok(found)
     }
 }

@@ -6,6 +6,7 @@ use super::{List, ListKind, host_in};
 use crate::Ecosystem;
 use crate::error::{Failure, Outcome};
 use crate::kind::Kind;
+use crate::library_names::LibraryName;
 use crate::marks::Mark;
 use crate::meter::Meter;
 use crate::operators;
@@ -45,7 +46,7 @@ impl List<'_> {
                 self.holder(hash_key(text), meter)
             }
             ListKind::Text => self.find_text(value, text, meter),
-            ListKind::Packages => self.find_name(text, meter),
+            ListKind::Packages => self.find_name(text, LibraryName::of(value), meter),
         }
     }
 
@@ -133,6 +134,10 @@ fn starts_of_keys(value: Value<'_>, text: &str) -> Vec<String> {
         Value::Marked(_, Mark::Library(Ecosystem::Maven)) => {
             // An artifact alone may be listed under any group.
             starts.push(text.split_once(':').map_or(String::new(), |it| whole(it.1)));
+        }
+        Value::Marked(_, Mark::Library(Ecosystem::Go)) => {
+            let folders = LibraryName::of(value).into_iter().flat_map(LibraryName::folders);
+            starts.extend(folders.map(|it| format!("{}/", it.to_lowercase())));
         }
         Value::Marked(_, Mark::Library(Ecosystem::PyPI)) => {
             starts.extend(text.split_once(['-', '_', '.']).map(|it| it.0.to_lowercase()));

@@ -8,6 +8,7 @@ mod kernel;
 mod numbers;
 mod parts;
 mod products;
+mod readings;
 mod scheme;
 
 use std::cmp::Ordering;
@@ -15,6 +16,7 @@ use std::cmp::Ordering;
 use self::parts::Parts;
 pub use self::parts::really;
 pub use self::products::Product;
+pub use self::readings::{BETWEEN_READINGS, UNKNOWN_READING, in_each_reading, readings_in};
 pub use self::scheme::Scheme;
 use crate::ecosystem::COMPARING_STEPS;
 use crate::error::{Failure, Outcome};
@@ -75,6 +77,9 @@ pub fn compare_versions(scheme: Scheme, left: &str, right: &str) -> Option<Order
 }
 
 pub fn parse<'a>(value: Value<'a>, meter: &Meter) -> Outcome<'a, Value<'a>> {
+    if let Some((text, rules)) = readings_in(value) {
+        return Ok(Value::Version(text, Origin::Installed(rules)));
+    }
     read(value, meter).map(|(text, origin)| Value::Version(text, origin))
 }
 
@@ -86,6 +91,11 @@ pub fn are<'a>(
     right: Value<'a>,
     meter: &Meter,
 ) -> Outcome<'a, bool> {
+    if let Some(all) = readings_in(left) {
+        return in_each_reading(all, &|it| are(wanted, it, right, meter));
+    } else if let Some(all) = readings_in(right) {
+        return in_each_reading(all, &|it| are(wanted, left, it, meter));
+    }
     let (left, right) = (read(left, meter)?, read(right, meter)?);
     meter.spend(SETUP_STEPS + (left.0.len() + right.0.len()) / BYTES_PER_STEP)?;
     let (left, right) = (without_full_stop(left, right), without_full_stop(right, left));
@@ -264,7 +274,7 @@ fn read<'a>(value: Value<'a>, meter: &Meter) -> Outcome<'a, (&'a str, Origin)> {
         Value::Version(text, origin) => return Ok((text, origin)),
         Value::Marked(text, Mark::Version(rules)) => (text, Origin::Installed(rules)),
         Value::Spelled(literal) => (literal.text.as_bytes(), Origin::Question),
-        Value::Text(text) | Value::Marked(text, _) => (text, Origin::Fact),
+        _ if let Some(text) = value.text() => (text, Origin::Fact),
         other => return Err(Failure::WrongType("version", other.kind(), None)),
     };
     meter.spend(1 + text.len() / 8)?;

@@ -155,3 +155,216 @@ fn a_library_that_only_a_container_or_a_running_program_still_has_is_listed() {
         );
     }
 }
+
+/// `None` if the host fails the question.
+fn verdict(host: &Host, question: &str) -> Option<bool> {
+    host.plant("agent.toml", format!("[facts]\nroot = '.'\n[facts.indicators]\n{}", host.limits));
+    let mut command = host.command(env!("CARGO_BIN_EXE_tallyproof"));
+    command.args(["facts", "--test", question, "--config"]).arg(host.path("agent.toml"));
+    let output = command.output().unwrap();
+    let (said, complaint) =
+        (String::from_utf8(output.stdout).unwrap(), String::from_utf8(output.stderr).unwrap());
+    let has_failed = complaint.contains("cannot tell") || complaint.contains("`version`");
+    assert!(output.status.success() || has_failed, "{question}: {complaint}");
+    said.trim().parse().ok()
+}
+
+/// Each case is a name, the first version that is mended, and whether the host is affected.
+fn assert_affected(host: &Host, cases: &[(&str, &str, Option<bool>)]) {
+    for (name, fixed, expected) in cases {
+        let question = format!("libraries.exists(l, l.name == '{name}' && l.version < '{fixed}')");
+        assert_eq!(verdict(host, &question), *expected, "{question}");
+    }
+}
+
+/// As Ant and Gradle build one.
+fn plain_jar(package: &str, manifest: &str) -> Vec<u8> {
+    zip(&[("META-INF/MANIFEST.MF", manifest.as_bytes()), (&format!("{package}/A.class"), b"a")])
+}
+
+#[test]
+fn a_jar_is_found_by_every_reading_of_its_name_and_only_in_a_group_that_it_shows() {
+    let host = Host::new("");
+    host.plant(
+        "engine.jar",
+        plain_jar("org/shop/engine", "Bundle-Name: port-engine\nBundle-Version: 9.0.4"),
+    );
+    host.plant("org.shop.db.tilldb-4.2.1.jar", plain_jar("org/shop/db", ""));
+    host.plant("org.shop_scales-2.0.0.jar", plain_jar("org/shop/scales", ""));
+    host.plant("org.shop.doors_3.1.0.v2024.jar", plain_jar("org/shop/doors", ""));
+    host.plant(
+        "tasks.jar",
+        plain_jar(
+            "org/shop/tasks",
+            "Implementation-Title: Shop Port\nImplementation-Version: 9.0.4",
+        ),
+    );
+    host.plant("driver.jar", plain_jar("org/ledger", "Implementation-Version: 1.2.0"));
+    host.plant("cipher-160.jar", plain_jar("org/shop/cipher", "Implementation-Version: 1.60.0"));
+    assert_affected(
+        &host,
+        &[
+            ("org.shop.port:port-engine", "9.0.9", Some(true)),
+            ("org.shop.port:port-engine", "9.0.4", Some(false)),
+            ("com.other:port-engine", "9.0.9", None),
+            ("com.other:port-engine", "9.0.4", Some(false)),
+            ("org.shop.port:port-tasks", "9.0.9", Some(true)),
+            ("org.shop.db:tilldb", "4.2.5", Some(true)),
+            ("tilldb", "4.2.5", Some(true)),
+            ("org.shop:scales", "2.0.1", Some(true)),
+            ("org.shop:doors", "3.2.0", Some(true)),
+            ("org.ledger:ledger", "1.3.0", Some(true)),
+            ("org.shop:cipher", "1.67.0", None),
+            ("org.shop:cipher", "1.59.0", Some(false)),
+        ],
+    );
+}
+
+#[test]
+fn an_archive_is_opened_whatever_its_name_and_whatever_comes_before_it() {
+    let launched = [go_program(""), log4j()].concat();
+    let tree = format!(r#"{{"files":{{"a.jar":{{"size":{},"offset":"0"}}}}}}"#, log4j().len());
+    let lengths =
+        [4, tree.len() + 8, tree.len() + 4, tree.len()].map(|it| (it as u32).to_le_bytes());
+    let host = Host::new("");
+    host.plant("a/launcher", &launched);
+    host.plant("b/3f9a", log4j());
+    host.plant("c/app.zip", zip(&[("bin/app", &[&b"#!/bin/sh\n"[..], &log4j()].concat())]));
+    host.plant("d/lib/a.jar", log4j());
+    let mut tar = host.command("tar");
+    tar.args(["czf", "app.tar.gz", "--remove-files", "lib"]).current_dir(host.path("d"));
+    assert!(tar.status().unwrap().success());
+    host.plant("e/app.asar", [lengths.as_flattened(), tree.as_bytes(), &log4j()].concat());
+    let (libraries, gap) = scan(&host);
+    let paths = libraries.iter().filter_map(|it| it.strip_prefix(LOG4J)?.strip_prefix(" 2.14.1 "));
+    let expected = [
+        "/a/launcher",
+        "/b/3f9a",
+        "/c/app.zip!/bin/app",
+        "/d/app.tar.gz!/lib/a.jar",
+        "/e/app.asar!/a.jar",
+    ];
+    assert_eq!((Vec::from_iter(paths), &*gap), (expected.into(), ""));
+}
+
+#[test]
+fn an_unpacked_jar_is_known_by_its_classes_unless_it_says_what_it_is() {
+    let host = Host::new("");
+    host.plant("a/org/apache/logging/log4j/core/lookup/JndiLookup.class", "a");
+    host.plant("b/org/springframework/beans/CachedIntrospectionResults.class", "a");
+    host.plant(
+        "b/META-INF/MANIFEST.MF",
+        "Implementation-Title: spring-beans\nImplementation-Version: 5.3.18",
+    );
+    let cases = [
+        ("log4j-core", "2.15.0", None),
+        ("spring-beans", "5.3.18", Some(false)),
+        ("spring-beans", "5.3.19", Some(true)),
+    ];
+    assert_affected(&host, &cases);
+}
+
+#[test]
+fn a_package_that_another_has_copied_in_is_listed_and_an_entry_point_is_not() {
+    let host = Host::new("");
+    for (folder, name) in [
+        ("dist/socket", "socket"),
+        ("dist/view", "view-builtin"),
+        ("esm", "frame"),
+        ("maps", "frame/maps"),
+    ] {
+        host.plant(
+            &format!("node_modules/frame/{folder}/package.json"),
+            format!(r#"{{"name": "{name}"}}"#),
+        );
+    }
+    let names = scan(&host).0.into_iter().map(|it| it.split(" /").next().unwrap().to_owned());
+    assert_eq!(Vec::from_iter(names), ["npm socket ?", "npm view ?", "npm view-builtin ?"]);
+}
+
+#[test]
+fn a_go_program_is_not_denied_by_a_placeholder_or_by_the_name_of_a_package() {
+    let host = Host::new("");
+    host.plant("go", go_program("path\tcmd/go\n"));
+    let modules = "mod\tx.io/dash\tv0.0.0-20250301101500-0123456789ab\t\n\
+        dep\tx.io/api\tv0.0.0\n=>\t./api\t(devel)\t\ndep\tx.io/net\tv0.1.0\ndep\tx.io/net/quic\tv0.9.0\n";
+    host.plant("dash", go_program(modules));
+    assert_affected(
+        &host,
+        &[
+            ("toolchain", "1.21.1", Some(true)),
+            ("x.io/dash", "11.2.1", None),
+            ("x.io/api", "1.2.0", None),
+            ("x.io/net/http2", "0.2.0", None),
+            ("x.io/net/http2", "0.1.0", Some(false)),
+            ("x.io/net/quic", "0.2.0", Some(false)),
+            ("x.io/net/v2", "2.1.0", Some(false)),
+            ("net/http", "1.21.1", None),
+        ],
+    );
+}
+
+#[test]
+fn a_damaged_archive_spoils_only_the_questions_that_it_can_bear_on() {
+    let host = Host::new("");
+    host.plant("notes.zip", &zip(&[("notes.txt", &[b'a'; 200])])[..100]);
+    assert_eq!(verdict(&host, "size(libraries) > 0"), Some(false));
+    host.plant("cut.jar", &log4j()[..100]);
+    assert_affected(
+        &host,
+        &[("a:b", "1.0.0", None), ("b", "1.0.0", None), ("@a/b", "1.0.0", Some(false))],
+    );
+    for (question, expected) in [
+        ("libraries.exists(l, l.ecosystem == 'npm' && l.name == 'b')", Some(false)),
+        ("libraries.filter(l, l.ecosystem in ['npm', 'Go']).exists(l, l.name == 'b')", Some(false)),
+        ("libraries.all(l, l.ecosystem != 'Go')", Some(true)),
+        ("libraries.all(l, l.ecosystem == 'Go')", None),
+        ("libraries.exists(l, l.ecosystem == 'npm' || has(l.version))", None),
+        ("size(libraries) > 0", None),
+    ] {
+        assert_eq!(verdict(&host, question), expected, "{question}");
+    }
+}
+
+#[test]
+fn a_replaced_jar_that_is_still_open_is_listed_however_large_and_even_if_it_is_written() {
+    let host = Host::new("");
+    host.plant_sparse("large.jar", 70 << 20, &[]);
+    host.plant("small.jar", log4j());
+    let script = "mkdir -p proc; mount --rbind /proc proc
+        test $0 = true && exit 0
+        cat small.jar >>large.jar; exec 4<large.jar 5<>small.jar; rm large.jar small.jar";
+    let Some(host) = host.after(script) else { return };
+    let (libraries, _) = scan(&host);
+    for end in ["/large.jar (deleted)", "/small.jar (deleted)"] {
+        assert!(
+            libraries.iter().any(|it| it.starts_with(LOG4J) && it.ends_with(end)),
+            "{libraries:?}"
+        );
+    }
+}
+
+#[test]
+fn a_containers_packages_are_listed_or_are_a_gap_in_its_release() {
+    let host = Host::new("");
+    let status =
+        |name| format!("Package: {name}\nStatus: install ok installed\nVersion: 1.0-1\n\n");
+    for (root, id, database, text) in [
+        ("", "debian", "var/lib/dpkg/status", status("base")),
+        ("box/", "ubuntu", "var/lib/dpkg/status", status("curl")),
+        ("hat/", "rocky", "var/lib/rpm/rpmdb.sqlite", "a".into()),
+    ] {
+        host.plant(&format!("{root}etc/os-release"), format!("ID={id}\nVERSION_ID=9"));
+        host.plant(&format!("{root}{database}"), text);
+    }
+    let Some(host) = host.after(format!("{ENGINE}; contain box :; contain hat :").leak()) else {
+        return;
+    };
+    for (release, expected) in
+        [("ubuntu:9", Some(true)), ("debian:9", Some(false)), ("rocky:9", None)]
+    {
+        let question =
+            format!("system_packages.exists(p, p.ecosystem == '{release}' && p.name == 'curl')");
+        assert_eq!(verdict(&host, &question), expected, "{release}");
+    }
+}

@@ -29,7 +29,7 @@ use nix::time::ClockId;
 pub use self::autostarts::Autostarts;
 pub use self::deleted_libraries::deleted_libraries;
 pub use self::local_users::local_users;
-pub use self::packages::{PACKAGES_EVERY_S, Packages};
+pub use self::packages::{PACKAGES_EVERY_S, Packages, containers};
 pub use self::persistence::{Access, Loaded};
 pub use self::process_name::Name as ProcessName;
 pub use self::processes::Processes;

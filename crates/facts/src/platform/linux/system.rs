@@ -49,9 +49,11 @@ fn upstream<'a>(kernel: &'a str, builds: impl Iterator<Item = &'a String>) -> (&
     words.find(|it| is_release(it.0)).unwrap_or((shown, ""))
 }
 
+pub const RELEASE_FILES: [&str; 2] = ["etc/os-release", "usr/lib/os-release"];
+
 /// Has no members if the file is there and cannot be read, since the defaults would deny its system.
-fn read_release(root: &Path) -> Value {
-    for path in ["etc/os-release", "usr/lib/os-release"] {
+pub fn read_release(root: &Path) -> Value {
+    for path in RELEASE_FILES {
         match host_paths::read(root, path) {
             Ok(text) => return operating_system(&text),
             Err(error) if error.kind() == ErrorKind::NotFound => {}

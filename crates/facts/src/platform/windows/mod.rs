@@ -48,6 +48,10 @@ pub fn deleted_libraries(_root: &Path, _pid: u64) -> Option<std::collections::BT
     None
 }
 
+pub fn containers(_root: &Path) -> std::io::Result<Vec<tallyproof_question::Container>> {
+    Ok(Vec::new())
+}
+
 /// Whoever may write a file may set its times.
 pub fn may_hide_writes(_file: &std::fs::File) -> bool {
     true

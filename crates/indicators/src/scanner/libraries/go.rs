@@ -1,11 +1,11 @@
 //! The modules that Go's linker names in each program, as `go version -m` prints them.
 
 use std::cell::Cell;
-use std::fs::File;
+use std::collections::BTreeSet;
 use std::io::{self, Read, Seek, SeekFrom};
 
 use object::{Object, ObjectSection, ObjectSegment, ReadCache, ReadCacheOps};
-use tallyproof_question::Ecosystem;
+use tallyproof_question::{BETWEEN_READINGS, Ecosystem, GO_COMMANDS, GO_LIBRARY, UNKNOWN_READING};
 
 use super::Library;
 use super::manifests::is_plausible;
@@ -17,20 +17,22 @@ const TEXTS_FOLLOW: u8 = 2;
 /// Before and after the list of modules.
 const FRAME_BYTES: usize = 16;
 const MAX_READ_BYTES: u64 = 16 << 20;
-/// OSV's name for the standard library, which has the version of Go.
-const STANDARD_LIBRARY: &str = "stdlib";
 
 type Program<'a> = object::File<'a, &'a ReadCache<Source<'a>>>;
 
+trait File: Read + Seek {}
+
+impl<F: Read + Seek> File for F {}
+
 /// Keeps an error of the disk, which the parser would pass off as a file of another kind.
 struct Source<'a> {
-    file: File,
+    file: &'a mut dyn File,
     error: &'a Cell<Option<io::Error>>,
 }
 
 impl Source<'_> {
-    fn noting<T>(&mut self, act: impl FnOnce(&mut File) -> io::Result<T>) -> Result<T, ()> {
-        act(&mut self.file).map_err(|it| self.error.set(Some(it)))
+    fn noting<T>(&mut self, act: impl FnOnce(&mut dyn File) -> io::Result<T>) -> Result<T, ()> {
+        act(&mut *self.file).map_err(|it| self.error.set(Some(it)))
     }
 }
 
@@ -53,9 +55,9 @@ impl ReadCacheOps for Source<'_> {
 }
 
 /// There are none in a program that is not Go's.
-pub fn modules(file: File) -> io::Result<Vec<Library>> {
+pub fn modules(mut file: impl Read + Seek) -> io::Result<Vec<Library>> {
     let error = Cell::new(None);
-    let file = ReadCache::new(Source { file, error: &error });
+    let file = ReadCache::new(Source { file: &mut file, error: &error });
     let modules = Program::parse(&file).map(|it| named_in(&it)).unwrap_or_default();
     error.take().filter(|it| it.raw_os_error().is_some()).map_or(Ok(modules), Err)
 }
@@ -65,7 +67,7 @@ fn named_in(program: &Program) -> Vec<Library> {
         // Go before 1.13 says nothing of itself.
         let is_gos =
             [".go.buildinfo", ".gopclntab"].iter().any(|it| program.section_by_name(it).is_some());
-        return Vec::from_iter(is_gos.then(|| Library::new(Ecosystem::Go, STANDARD_LIBRARY, None)));
+        return Vec::from_iter(is_gos.then(|| Library::new(Ecosystem::Go, GO_LIBRARY, None)));
     };
     let modules = modules.get(FRAME_BYTES..modules.len().saturating_sub(FRAME_BYTES));
     listed(&String::from_utf8_lossy(release), &String::from_utf8_lossy(modules.unwrap_or_default()))
@@ -125,21 +127,43 @@ fn texts<'a>(program: &Program<'a>) -> Option<[&'a [u8]; 2]> {
 
 fn listed(release: &str, modules: &str) -> Vec<Library> {
     let module = |name, version: &str| Library::new(Ecosystem::Go, name, version.strip_prefix('v'));
-    let mut all =
-        vec![Library::new(Ecosystem::Go, STANDARD_LIBRARY, as_semantic(release).as_deref())];
+    let of_go = |name| Library::new(Ecosystem::Go, name, as_semantic(release).as_deref());
+    let doubted = |version: &str| [version, UNKNOWN_READING].join(BETWEEN_READINGS);
+    let mut all = vec![of_go(GO_LIBRARY)];
     for line in modules.lines() {
         match Vec::from_iter(line.split('\t'))[..] {
+            ["path", path, ..] if path.starts_with("cmd/") => all.push(of_go(GO_COMMANDS)),
+            // Go stamps a release so if its tag does not fit the module's path, or was not fetched.
+            ["mod", name, version, ..] if names_a_commit(version) => {
+                all.push(module(name, &doubted(version)));
+            }
             ["mod" | "dep", name, version, ..] => all.push(module(name, version)),
             // Advisories name the module that a fork stands in for, so that one stays.
             ["=>", name, version, ..] if version.starts_with('v') => {
                 all.pop_if(|it| it.name == name);
                 all.push(module(name, version));
             }
+            // A folder has taken its place.
+            ["=>", ..] => all.last_mut().into_iter().for_each(|it| it.version = None),
             _ => {}
         }
     }
     all.retain(|it| is_plausible(it) && it.name != "command-line-arguments");
+    let names = BTreeSet::from_iter(all.iter().map(|it| it.name.clone()));
+    for module in &mut all {
+        let within = names.range(format!("{}/", module.name)..format!("{}0", module.name));
+        module.add_clues(within.map(String::as_str));
+    }
     all
+}
+
+/// As `v0.0.0-20250301101500-0123456789ab+dirty` does.
+fn names_a_commit(version: &str) -> bool {
+    let mut parts = version.split('+').next().unwrap_or_default().rsplit(['-', '.']);
+    let mut is = |length, radix| {
+        parts.next().is_some_and(|it| it.len() == length && it.chars().all(|it| it.is_digit(radix)))
+    };
+    is(12, 16) && is(14, 10)
 }
 
 /// `go1.20` is 1.20.0, and `go1.21rc2` is 1.21.0-rc.2.

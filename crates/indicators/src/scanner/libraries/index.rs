@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use super::{Contents, replace};
 
 /// Part of the checksum. Change it whenever the scanner learns to find more in a file.
-const FORMAT: &str = "tallyproof library index 1";
+const FORMAT: &str = "tallyproof library index 2";
 
 pub type Key = [u8; 16];
 

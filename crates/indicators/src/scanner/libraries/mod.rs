@@ -1,16 +1,17 @@
 //! Lists the host's Maven, npm, PyPI and Go libraries, wherever it would look for a hash.
 //!
-//! A file's name says whether it can declare a library (`manifests`), hold files that do (`archives`),
-//! or be a program that names its modules (`go`). Only those are opened, and only when they have
-//! changed (`index`). The list goes to a file, so that it takes none of the agent's memory.
+//! A file may declare a library (`manifests`). Otherwise its first bytes (`kinds`) say whether it holds
+//! files that do (`archives`), or is a program that names its modules (`go`). It is opened only when it
+//! has changed (`index`). The list goes to a file, so that it takes none of the agent's memory.
 
 mod archives;
 mod go;
 mod index;
 mod jars;
+mod kinds;
 mod manifests;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
@@ -18,7 +19,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use tallyproof_question::Ecosystem;
+use tallyproof_question::{BEFORE_CLUES, Ecosystem, is_surely_named};
 
 use self::archives::Opener;
 use self::index::Index;
@@ -30,13 +31,14 @@ use super::hash_index::stamp;
 use super::parts::walk_containers;
 use super::programs::{self, Reach, Wanted};
 use super::search::{Progress, Search};
-use super::skips::Skip;
+use super::skips::{Skip, is_gone};
 use super::walk::{Entry, Visitor, walk};
 use crate::{Limits, platform};
 
 /// A question that reads the list takes about twice this much memory.
 const MAX_LIST_BYTES: usize = 24 << 20;
 const MAX_PATH_BYTES: usize = 1024;
+const MAX_CLUE_BYTES: usize = 4096;
 const LIST: &str = "list";
 
 #[derive(Serialize, Deserialize)]
@@ -54,6 +56,8 @@ pub struct Listed {
     digest: [u8; 32],
     /// Why the host may have more.
     pub gap: Option<String>,
+    /// The same, where it may have more only of one ecosystem.
+    pub gaps: BTreeMap<Ecosystem, String>,
     /// The CPU time that the scan would have taken if no file had changed.
     pub walking: Duration,
 }
@@ -64,15 +68,18 @@ pub struct Library<T = String> {
     pub path: T,
     pub ecosystem: Ecosystem,
     pub name: T,
+    /// It may have several readings.
     pub version: Option<T>,
+    /// What else its files show of its name, with spaces between.
+    pub clues: Option<T>,
 }
 
 /// What one file holds. Paths are from that file on.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Contents {
     libraries: Vec<Library>,
-    /// The first part that could not be read, and why.
-    gap: Option<(String, Unread)>,
+    /// The first part that could not be read and may hold more of an ecosystem, and why.
+    gaps: BTreeMap<Ecosystem, (String, Unread)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -93,15 +100,32 @@ struct LibrarySearch<'a> {
     started_s: i64,
     index: Index,
     found: BTreeSet<Library>,
+    /// What the manifests and classes of unpacked jars show. Those may have declared it anyway.
+    unpacked: BTreeSet<Library>,
     bytes: usize,
-    gap: Option<String>,
+    gaps: BTreeMap<Ecosystem, String>,
     reading: Duration,
 }
 
 impl Library {
     fn new(ecosystem: Ecosystem, name: &str, version: Option<&str>) -> Self {
         let version = version.map(str::trim).filter(|it| !it.is_empty()).map(Into::into);
-        Self { path: String::new(), ecosystem, name: ecosystem.usual(name.trim()), version }
+        Self {
+            path: String::new(),
+            ecosystem,
+            name: ecosystem.usual(name.trim()),
+            version,
+            clues: None,
+        }
+    }
+
+    fn add_clues<'a>(&mut self, clues: impl IntoIterator<Item = &'a str>) {
+        for clue in clues.into_iter().filter(|it| !it.contains([' ', BEFORE_CLUES])) {
+            let all = self.clues.get_or_insert_default();
+            if all.len() + clue.len() < MAX_CLUE_BYTES {
+                all.extend([if all.is_empty() { "" } else { " " }, clue]);
+            }
+        }
     }
 }
 
@@ -131,7 +155,7 @@ pub(super) fn search(job: &Job, mut progress: Progress) -> Result<Listed> {
     ensure!(scope.probes.makes(&job.directory), "cannot write to {}", job.directory.display());
     let (named, disks) = Disks::within(limits, &mut progress);
     let paths = [&named[..], &disks.tops].concat();
-    let (changes, found, bytes, gap, reading) = Default::default();
+    let (changes, found, unpacked, bytes, gaps, reading) = Default::default();
     let (index, started_s) = (Index::open(&job.directory), now_s());
     let mut search = LibrarySearch {
         progress,
@@ -142,8 +166,9 @@ pub(super) fn search(job: &Job, mut progress: Progress) -> Result<Listed> {
         started_s,
         index,
         found,
+        unpacked,
         bytes,
-        gap,
+        gaps,
         reading,
     };
     let absent = walk(&paths, limits.max_file_bytes, &mut search);
@@ -151,16 +176,17 @@ pub(super) fn search(job: &Job, mut progress: Progress) -> Result<Listed> {
     if limits.running_programs {
         walk_containers(limits.hash_scope(), &named, limits.max_file_bytes, &mut search);
         // A program goes on using a library that an upgrade has replaced.
-        programs::visit(scope, Wanted::ForHashes(&paths), Reach::Everywhere, &mut search);
+        programs::visit(scope, Wanted::ForLibraries(&paths), Reach::Everywhere, &mut search);
     }
-    let LibrarySearch { progress, index, found, gap, reading, .. } = search;
+    let LibrarySearch { progress, index, mut found, unpacked, gaps, reading, .. } = search;
+    add_unpacked(unpacked, &mut found);
     index.save(!progress.has_stopped);
     let mut list = Vec::new();
     found.into_iter().try_for_each(|it| postcard::to_io(&it, &mut list).map(drop))?;
     replace(&job.list(), &list)
         .with_context(|| format!("cannot write {}", job.list().display()))?;
     let gap = match progress.outcome {
-        Outcome::Clean | Outcome::Found(_) => gap,
+        Outcome::Clean | Outcome::Found(_) => None,
         Outcome::OutOfTime => Some("the scan for libraries ran out of time".into()),
         Outcome::OutsideLimits(path) => Some(format!("its limits may or may not take in {path}")),
         Outcome::Unreadable(path) | Outcome::TooLarge(path) | Outcome::Undecided(path) => {
@@ -168,7 +194,31 @@ pub(super) fn search(job: &Job, mut progress: Progress) -> Result<Listed> {
         }
     };
     let walking = platform::cpu_time().saturating_sub(reading);
-    Ok(Listed { digest: blake3::hash(&list).into(), gap, walking })
+    Ok(Listed { digest: blake3::hash(&list).into(), gap, gaps, walking })
+}
+
+/// Adds those that no `META-INF` above them has declared. Manifests go before the classes beside them.
+fn add_unpacked(unpacked: BTreeSet<Library>, found: &mut BTreeSet<Library>) {
+    let (classes, manifests): (Vec<_>, Vec<_>) =
+        unpacked.into_iter().partition(|it| it.path.ends_with(".class"));
+    for all in [manifests, classes] {
+        let is_declared = |library: &Library| {
+            let is_same = |it: &Library| {
+                is_surely_named(&library.name, &it.name) || is_surely_named(&it.name, &library.name)
+            };
+            library.path.match_indices(['/', std::path::MAIN_SEPARATOR]).any(|(at, slash)| {
+                let path = format!("{}{slash}META-INF{slash}", &library.path[..at]);
+                let first = Library { path, ..Library::new(Ecosystem::Maven, "", None) };
+                found
+                    .range(&first..)
+                    .take_while(|it| it.path.starts_with(&first.path))
+                    .filter(|it| !it.path.contains('!'))
+                    .any(is_same)
+            })
+        };
+        let new = Vec::from_iter(all.into_iter().filter(|it| !is_declared(it)));
+        found.extend(new);
+    }
 }
 
 /// Writes nothing if the file has these bytes already, which spares a till's flash.
@@ -219,10 +269,16 @@ impl<'a> Search<'a> for LibrarySearch<'a> {
         let path = entry.name();
         let name = manifests::names(&path).next().unwrap_or_default();
         let manifest = Manifest::at(&path);
-        let is_of_interest = manifest.is_some()
-            || archives::is_named_so(name)
+        if let Some(library) = jars::told_by(&path) {
+            let libraries = vec![Library::new(Ecosystem::Maven, library, None)];
+            self.add(entry, Contents { libraries, ..Contents::default() }, true);
+        }
+        let is_unpacked = matches!(manifest, Some(Manifest::Jar(_)));
+        let is_likely = manifest.is_some()
+            || kinds::is_named_as_an_archive(name)
             || platform::may_be_a_program(name, &entry.metadata);
-        if !is_of_interest || platform::is_stored_elsewhere(&entry.metadata) {
+        let is_plain = kinds::is_named_as_plain(name) || entry.metadata.len() == 0;
+        if is_plain && !is_likely || platform::is_stored_elsewhere(&entry.metadata) {
             return Ok(Outcome::Clean);
         }
         let change = self.changes.last(&entry.path, entry.id);
@@ -233,6 +289,10 @@ impl<'a> Search<'a> for LibrarySearch<'a> {
                 let began = platform::cpu_time();
                 let read = self.read(entry, name, manifest);
                 self.reading += platform::cpu_time().saturating_sub(began);
+                // Windows locks all sorts of files, and nothing says that this one has libraries.
+                if read.as_ref().is_err_and(|it| !is_likely && !is_gone(it)) {
+                    return Ok(Outcome::Clean);
+                }
                 let Some(contents) = read? else { return Ok(Outcome::OutOfTime) };
                 if is_settled(&entry.metadata, self.started_s) {
                     self.index.put(key, contents.clone());
@@ -240,7 +300,7 @@ impl<'a> Search<'a> for LibrarySearch<'a> {
                 contents
             }
         };
-        self.add(entry, contents);
+        self.add(entry, contents, is_unpacked);
         Ok(Outcome::Clean)
     }
 }
@@ -254,24 +314,23 @@ impl LibrarySearch<'_> {
         manifest: Option<Manifest>,
     ) -> io::Result<Option<Contents>> {
         let (file, metadata) = entry.open()?;
-        let only = |libraries| Ok(Some(Contents { libraries, gap: None }));
         if let Some(manifest) = manifest {
             let mut bytes = Vec::new();
             file.take(MAX_MANIFEST_BYTES).read_to_end(&mut bytes)?;
-            return only(Vec::from_iter(manifest.library(&bytes)));
-        }
-        let mut start = Vec::new();
-        (&file).take(4).read_to_end(&mut start)?;
-        if !archives::is_named_so(name) && (start == b"\x7fELF" || start.starts_with(b"MZ")) {
-            return only(go::modules(file)?);
+            return Ok(Some(Contents {
+                libraries: manifest.libraries(&bytes),
+                ..Contents::default()
+            }));
         }
         let memory = self.job.limits.max_memory_bytes / 4;
         let may_go_on = || self.progress.budget.rest();
-        Opener::new(memory, &may_go_on).open(&rawzip::FileReader::from(file), metadata.len(), name)
+        let (file, may_launch) =
+            (rawzip::FileReader::from(file), platform::may_be_a_program(name, &metadata));
+        Opener::new(memory, &may_go_on).open(&file, metadata.len(), name, may_launch)
     }
 
-    fn add(&mut self, entry: &Entry, Contents { libraries, gap }: Contents) {
-        if libraries.is_empty() && gap.is_none() {
+    fn add(&mut self, entry: &Entry, Contents { libraries, gaps }: Contents, is_unpacked: bool) {
+        if libraries.is_empty() && gaps.is_empty() {
             return;
         }
         let file = entry.shown(&self.progress.scope);
@@ -280,24 +339,29 @@ impl LibrarySearch<'_> {
             path.truncate(path.floor_char_boundary(MAX_PATH_BYTES));
             path
         };
-        if let Some((inner, why)) = gap.filter(|_| self.gap.is_none()) {
+        for (ecosystem, (inner, why)) in gaps {
             let what = match why {
                 Unread::Damaged => "is damaged",
                 Unread::TooDeep => "is nested too deep",
                 Unread::TooLarge => "is too large",
                 Unread::Sealed => "is encrypted or oddly packed",
             };
-            self.gap = Some(format!("an archive {what}: {}", whole(&inner)));
+            self.gaps
+                .entry(ecosystem)
+                .or_insert_with(|| format!("an archive {what}: {}", whole(&inner)));
         }
+        let all = if is_unpacked { &mut self.unpacked } else { &mut self.found };
         for library in libraries {
             let library = Library { path: whole(&library.path), ..library };
-            let bytes = library.path.len()
-                + library.name.len()
-                + library.version.iter().map(String::len).sum::<usize>()
-                + 8;
+            let texts = [&library.path, &library.name]
+                .into_iter()
+                .chain(&library.version)
+                .chain(&library.clues);
+            let bytes = texts.map(String::len).sum::<usize>() + 8;
             if self.bytes + bytes > MAX_LIST_BYTES {
-                self.gap = Some("it has more libraries than the agent keeps".into());
-            } else if self.found.insert(library) {
+                self.gaps
+                    .insert(library.ecosystem, "it has more libraries than the agent keeps".into());
+            } else if all.insert(library) {
                 self.bytes += bytes;
             }
         }

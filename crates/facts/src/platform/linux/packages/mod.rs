@@ -2,6 +2,7 @@
 //!
 //! If one cannot be read, the reading fails, or the others would pass for all that is installed.
 
+mod contained;
 mod dpkg;
 mod rpm;
 
@@ -12,6 +13,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 
+pub use self::contained::containers;
 use super::host_paths::locate;
 use crate::Facts;
 use crate::sources::packages::Installed;
@@ -24,23 +26,36 @@ const NO_PACKAGES: &str = "no database of dpkg, rpm, apk or opkg lists any packa
 
 /// Snaps are last.
 const MANAGERS: [Manager; 5] = [
-    Manager { places: &["var/lib/dpkg/status"], files: |_, it| dpkg::files(it), read: dpkg::read },
     Manager {
+        name: "dpkg",
+        places: &["var/lib/dpkg/status"],
+        files: |_, it| dpkg::files(it),
+        read: dpkg::read,
+    },
+    Manager {
+        name: "opkg",
         places: &["usr/lib/opkg/status", "var/lib/opkg/status"],
         files: |_, it| only_file(it),
         read: dpkg::read_opkg,
     },
     Manager {
+        name: "rpm",
         places: &["usr/lib/sysimage/rpm", "var/lib/rpm", "usr/share/rpm"],
         files: |_, it| rpm::files(it),
         read: rpm::read,
     },
     Manager {
+        name: "apk",
         places: &["lib/apk/db/installed", "usr/lib/apk/db/installed"],
         files: |_, it| only_file(it),
         read: read_apk,
     },
-    Manager { places: &["snap", "var/lib/snapd/snap"], files: snap_files, read: read_snaps },
+    Manager {
+        name: "snap",
+        places: &["snap", "var/lib/snapd/snap"],
+        files: snap_files,
+        read: read_snaps,
+    },
 ];
 
 /// The databases that the agent cannot read, each a directory with an entry for each package.
@@ -56,6 +71,7 @@ const UNKNOWN: [(&str, &str); 8] = [
 ];
 
 struct Manager {
+    name: &'static str,
     /// Where its database may be. The first that has any files is read.
     places: &'static [&'static str],
     /// The files of the database at this place, which change whenever a package does.

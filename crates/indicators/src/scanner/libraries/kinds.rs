@@ -1,0 +1,194 @@
+//! What a file is, by its first bytes, and what one that cannot be opened may hold.
+
+use std::collections::BTreeSet;
+use std::io::{self, Read};
+
+use tallyproof_question::Ecosystem::{self, Go, Maven, Npm, PyPI};
+
+/// Enough for [`Kind::of`].
+pub const START_BYTES: u64 = 512;
+/// A file with one of these endings, or of the next, that is no ZIP archive is a damaged one.
+const JAVAS: [&str; 9] = ["jar", "war", "ear", "aar", "hpi", "jpi", "sar", "nar", "kar"];
+const PYTHONS: [&str; 4] = ["whl", "egg", "pex", "pyz"];
+/// All sorts of files have these.
+const SHARED: [&str; 6] = ["zip", "rar", "par", "tar", "tgz", "asar"];
+/// Most of a host's files have one of these, so its first scan need not read them all.
+const PLAIN: [&str; 72] = [
+    "a",
+    "c",
+    "cc",
+    "cjs",
+    "class",
+    "conf",
+    "cpp",
+    "crt",
+    "cs",
+    "css",
+    "csv",
+    "dll",
+    "docx",
+    "dylib",
+    "gif",
+    "go",
+    "h",
+    "hpp",
+    "htm",
+    "html",
+    "ico",
+    "ini",
+    "java",
+    "jmod",
+    "jpeg",
+    "jpg",
+    "js",
+    "json",
+    "jsx",
+    "ko",
+    "log",
+    "map",
+    "md",
+    "mjs",
+    "mo",
+    "mp3",
+    "mp4",
+    "mts",
+    "o",
+    "pdf",
+    "pem",
+    "php",
+    "pl",
+    "pm",
+    "png",
+    "po",
+    "pptx",
+    "properties",
+    "py",
+    "pyc",
+    "pyd",
+    "pyi",
+    "rb",
+    "rlib",
+    "rs",
+    "rst",
+    "scss",
+    "so",
+    "sql",
+    "svg",
+    "toml",
+    "ts",
+    "tsx",
+    "ttf",
+    "txt",
+    "webp",
+    "woff",
+    "woff2",
+    "xlsx",
+    "xml",
+    "yaml",
+    "yml",
+];
+
+/// Bytes, in lower case, and the ecosystems that they hint at.
+pub type Signs = [(&'static [u8], &'static [Ecosystem])];
+/// Archives keep their members' names unpacked, so these show even in a damaged one.
+pub const IN_AN_ARCHIVE: &Signs = &[
+    (b".class", &[Maven]),
+    (b".jar", &[Maven]),
+    (b".war", &[Maven, Npm]),
+    (b"meta-inf/", &[Maven]),
+    (b"package.json", &[Npm]),
+    (b".asar", &[Npm]),
+    (b".dist-info", &[PyPI]),
+    (b"egg-info", &[PyPI]),
+    (b".egg", &[PyPI]),
+    (b".whl", &[PyPI]),
+    (b".zip", &Ecosystem::ALL),
+    (b".tar", &Ecosystem::ALL),
+    (b".tgz", &Ecosystem::ALL),
+    (b"\xff go buildinf:", &[Go]),
+];
+pub const IN_A_PROGRAM: &Signs = &[
+    (b"\xff go buildinf:", &[Go]),
+    (b".classpk", &[Maven]),
+    (b".jarpk", &[Maven]),
+    (b".dist-info/", &[PyPI]),
+];
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Kind {
+    Zip,
+    Tar,
+    /// It may hold a tar archive.
+    Gzip,
+    /// Electron's archive.
+    Asar,
+    /// It may be Go's. It, or a script, may also launch a ZIP archive that follows it.
+    Program,
+    Script,
+}
+
+impl Kind {
+    pub fn of(start: &[u8]) -> Option<Self> {
+        let has = |at: usize, bytes: &[u8]| start.get(at..).is_some_and(|it| it.starts_with(bytes));
+        Some(match start {
+            [b'P', b'K', 3, 4, ..] => Self::Zip,
+            _ if has(257, b"ustar\0") || has(257, b"ustar ") => Self::Tar,
+            [0x1f, 0x8b, 8, ..] => Self::Gzip,
+            [4, 0, 0, 0, ..] if has(16, b"{\"files\"") => Self::Asar,
+            [0x7f, b'E', b'L', b'F', ..] | [b'M', b'Z', ..] => Self::Program,
+            [b'#', b'!', ..] => Self::Script,
+            _ => return None,
+        })
+    }
+}
+
+fn ends_in(name: &str, endings: &[&str]) -> bool {
+    // macOS leaves a file's attributes beside it under a name that starts so.
+    let ending = name.rsplit_once('.').filter(|_| !name.starts_with("._"));
+    ending.is_some_and(|it| endings.iter().any(|end| end.eq_ignore_ascii_case(it.1)))
+}
+
+/// The ecosystem whose archives are named so.
+pub fn ecosystem_of(name: &str) -> Option<Ecosystem> {
+    ends_in(name, &JAVAS).then_some(Maven).or(ends_in(name, &PYTHONS).then_some(PyPI))
+}
+
+pub fn is_named_as_an_archive(name: &str) -> bool {
+    ecosystem_of(name).is_some() || ends_in(name, &SHARED) || name.ends_with(".tar.gz")
+}
+
+pub fn is_named_as_plain(name: &str) -> bool {
+    ends_in(name, &PLAIN) || name.contains(".so.")
+}
+
+/// The name before an archive's ending, as in `a-1.0.jar.old`, or else before a launcher's.
+pub fn stem(name: &str) -> &str {
+    let mut ends = name.match_indices('.').map(|it| it.0).chain([name.len()]);
+    let is_last = |at: &usize| *at == name.len() && ends_in(name, &["exe", "bin", "sh"]);
+    let end = ends.rfind(|at| is_named_as_an_archive(&name[..*at]) || is_last(at));
+    end.and_then(|at| name[..at].rsplit_once('.')).map_or(name, |it| it.0)
+}
+
+/// The ecosystems that show in as much of `bytes` as can be unpacked.
+pub fn shown_in(mut bytes: impl Read, signs: &Signs) -> io::Result<BTreeSet<Ecosystem>> {
+    const CHUNK_BYTES: u64 = 64 << 10;
+    const OVERLAP_BYTES: usize = 16;
+    let (mut found, mut chunk) = (BTreeSet::new(), Vec::new());
+    loop {
+        let read = bytes.by_ref().take(CHUNK_BYTES).read_to_end(&mut chunk);
+        chunk.make_ascii_lowercase();
+        let shown = signs.iter().filter(|it| memchr::memmem::find(&chunk, it.0).is_some());
+        found.extend(shown.flat_map(|it| it.1));
+        chunk.drain(..chunk.len().saturating_sub(OVERLAP_BYTES));
+        match read {
+            Ok(1..) => {}
+            Err(error) if !is_damage(&error) => return Err(error),
+            _ => return Ok(found),
+        }
+    }
+}
+
+/// False if the disk failed, or the time ran out.
+pub fn is_damage(error: &io::Error) -> bool {
+    error.raw_os_error().is_none() && error.kind() != io::ErrorKind::TimedOut
+}
