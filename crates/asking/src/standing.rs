@@ -11,6 +11,7 @@ use futures_util::FutureExt;
 use futures_util::future::{OptionFuture, join};
 use tallyproof_api::notice::{START_ANYWAY_AFTER, longest_retry};
 use tallyproof_ledger::{Change, Ledger, Revision};
+use tallyproof_membership::builds::Builds;
 use tallyproof_membership::clones::Clones;
 use tallyproof_membership::leases::Leases;
 use tallyproof_membership::outsiders::{self, Outsiders};
@@ -59,6 +60,7 @@ pub struct Standing {
     pub leases: Arc<Leases>,
     pub presence: Arc<Presence>,
     pub clones: Arc<Clones>,
+    pub builds: Arc<Builds>,
     pub outsiders: Arc<Outsiders>,
     pub matches: Arc<SavedMatches>,
     pub indicators_told: watch::Receiver<Revision>,

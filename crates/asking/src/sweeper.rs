@@ -600,6 +600,7 @@ impl Sweeper {
         // A lookup has shown relays nothing, and has heard only runs with leave.
         let passed_on = OptionFuture::from((!collected.was_looked_up).then_some(passed_on));
         let (doubts, was_interrupted) = (self.clones.doubts(asked), collected.was_interrupted);
+        let too_old = self.standing.builds.too_old_for(&prompt.expression).await;
         let fleet = self.fleet.clone();
         let outsiders = known.outsiders.take().unwrap_or(outsiders);
         let presence = self.standing.presence.clone();
@@ -611,6 +612,7 @@ impl Sweeper {
             warnings.extend(collected.warn_of_returns());
             warnings.extend(collected.warn_of_impostors());
             warnings.extend(collected.warn_of_old_agents());
+            warnings.extend(collected.take_no_denial_from_old_agents(&too_old));
             warnings.extend(outsiders.apply(&mut collected, &prompt, &fleet));
             warnings.extend(recalled.warning(&collected));
             let (mut answer, evidence) = collected.conclude();
@@ -625,7 +627,7 @@ impl Sweeper {
                 let misspelt = spelling::warnings(&fleet, &prompt.expression);
                 answer.warn(misspelt.into_iter().map(|it| Doubt::Wording.saying(it)));
             }
-            let followed = Followed::new(&evidence.statement, asked, doubted);
+            let followed = Followed::new(&evidence.statement, asked, doubted, too_old);
             let is_complete = evidence.statement.complete;
             let evidence = serde_json::to_vec(&evidence).expect("evidence always encodes").into();
             (

@@ -12,6 +12,7 @@ mod merge;
 mod patient;
 mod platform;
 mod program_hashes;
+pub mod releases;
 mod scans;
 mod seen;
 mod sources;

@@ -1,19 +1,28 @@
 //! Each agent's version and platform, as it last gave them at a check-in.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tallyproof_api::rollout::BuildCount;
-use tallyproof_ledger::{Change, Ledger, Revision, Scan};
+use tallyproof_facts::releases::{Release, oldest_reader, own_release, release};
+use tallyproof_ledger::{Change, Ledger, Revision, Row, Scan};
+use tallyproof_question::Question;
 use tallyproof_registry::{AgentId, Registry};
+use tallyproof_serving::blocking::run_blocking;
 use tallyproof_serving::deadlines::ledger_deadline;
 use tallyproof_serving::names::check_name;
 use tallyproof_serving::refusal::Refusal;
+use tallyproof_sketch::AgentSet;
 use tallyproof_tables::BUILDS;
+use tokio::sync::watch;
+
+use crate::registry::Fleet;
 
 const SAVE_EVERY: Duration = Duration::from_secs(1);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 const MAX_LISTED: usize = 100;
 const UNPOISONED: &str = "nothing panics while holding the builds";
 
@@ -22,11 +31,55 @@ pub struct Builds {
     unsaved: Mutex<HashMap<AgentId, String>>,
     /// The counts, as they were at this revision of the table and this version of the registry.
     counted: Mutex<((Revision, u32), Vec<BuildCount>)>,
+    /// The members whose agents are older than this program, oldest first. `None` until they are read.
+    older: watch::Sender<Option<Vec<(Release, AgentSet)>>>,
 }
 
 impl Builds {
     pub fn new(ledger: Ledger) -> Self {
-        Self { ledger, unsaved: Default::default(), counted: Default::default() }
+        let (unsaved, counted, older) = Default::default();
+        Self { ledger, unsaved, counted, older }
+    }
+
+    /// The hosts whose no to this question counts as a failure.
+    pub async fn too_old_for(&self, expression: &str) -> AgentSet {
+        self.older.subscribe().wait_for(Option::is_some).await.ok();
+        let older = self.older.borrow();
+        let older = older.as_deref().unwrap_or_default();
+        if older.is_empty() {
+            return AgentSet::default();
+        }
+        let needed = Question::compile(expression).map_or(own_release(), |it| oldest_reader(&it));
+        older.iter().rfind(|it| it.0 < needed).map(|it| it.1.clone()).unwrap_or_default()
+    }
+
+    /// Keeps [`Self::too_old_for`] up to date, with at most a tenth of a core.
+    pub async fn follow(self: Arc<Self>, fleet: Arc<Fleet>) {
+        let mut read_at = None;
+        loop {
+            let (began, registry) = (Instant::now(), fleet.registry());
+            let now = (*self.ledger.watch(BUILDS).borrow(), registry.version);
+            let own = self.clone();
+            if read_at != Some(now)
+                && let Ok(older) = run_blocking(move || own.read_older(&registry)).await
+            {
+                read_at = Some(now);
+                self.older.send_replace(Some(older));
+            }
+            tokio::time::sleep(LOOK_EVERY.max(9 * began.elapsed()).min(LONGEST_PAUSE)).await;
+        }
+    }
+
+    /// For each release, the hosts that have it or an older one. A host that has yet to say is taken to
+    /// be as old as the oldest that has.
+    fn read_older(&self, registry: &Registry) -> Result<Vec<(Release, AgentSet)>, Refusal> {
+        let rows = self.ledger.scan(BUILDS, Scan::default())?;
+        let builds = by_agent(&rows);
+        let of = |agent: AgentId| builds.get(&agent.0).map(|it| release(it.0));
+        let all = Vec::from_iter(registry.members().map(|(agent, _)| (agent, of(agent))));
+        let older = BTreeSet::from_iter(all.iter().flat_map(|it| it.1));
+        let up_to = |last| all.iter().filter(|it| it.1 <= Some(last)).map(|it| it.0).collect();
+        Ok(older.range(..own_release()).map(|&it| (it, up_to(it))).collect())
     }
 
     /// Its version and platform, with a space between.
@@ -68,14 +121,10 @@ impl Builds {
         let now = (*self.ledger.watch(BUILDS).borrow(), registry.version);
         if counted.0 != now || counted.1.is_empty() {
             let rows = self.ledger.scan(BUILDS, Scan::default())?;
-            let builds: HashMap<u32, _> = (rows.iter())
-                .filter_map(|row| Some((row.key.parse().ok()?, str::from_utf8(&row.value).ok()?)))
-                .collect();
+            let builds = by_agent(&rows);
             let mut hosts = BTreeMap::new();
             for (agent, _) in registry.members() {
-                *hosts
-                    .entry(builds.get(&agent.0).and_then(|it| it.split_once(' ')))
-                    .or_insert(0) += 1;
+                *hosts.entry(builds.get(&agent.0).copied()).or_insert(0) += 1;
             }
             let counts = hosts.into_iter().map(|(build, hosts)| {
                 let (version, platform) = build.map(|(a, b)| (a.into(), b.into())).unzip();
@@ -87,4 +136,13 @@ impl Builds {
         }
         Ok(counted.1.clone())
     }
+}
+
+/// Each agent's version and platform.
+fn by_agent(rows: &[Row]) -> HashMap<u32, (&str, &str)> {
+    rows.iter()
+        .filter_map(|row| {
+            Some((row.key.parse().ok()?, str::from_utf8(&row.value).ok()?.split_once(' ')?))
+        })
+        .collect()
 }

@@ -168,6 +168,9 @@ async fn serve<L: Link>(
     let clones = Arc::new(clones);
     let outsiders = Outsiders::start(tasks, core.ledger(), core.fleet(), presence.expired.clone());
     let content = Content::start(tasks, core.ledger(), core.fleet(), core.overlay());
+    let builds = Arc::new(Builds::new(core.ledger()));
+    tasks.spawn(builds.clone().save());
+    tasks.spawn(builds.clone().follow(core.fleet()));
     let standing = Arc::new(Standing {
         ledger: core.ledger(),
         fleet: core.fleet(),
@@ -176,6 +179,7 @@ async fn serve<L: Link>(
         leases: leases.clone(),
         presence: presence.clone(),
         clones: clones.clone(),
+        builds: builds.clone(),
         outsiders: outsiders.clone(),
         matches,
         indicators_told: content.indicators_told(),
@@ -191,8 +195,6 @@ async fn serve<L: Link>(
         presence: presence.clone(),
         clones: clones.clone(),
     });
-    let builds = Arc::new(Builds::new(core.ledger()));
-    tasks.spawn(builds.clone().save());
     let admission = Room::new(core.config.max_in_flight);
     let handover =
         Handover::start(tasks, core.ledger(), core.fleet(), core.overlay(), ledger_runtime);

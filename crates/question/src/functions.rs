@@ -5,6 +5,7 @@ use memchr::memmem;
 
 use crate::error::{Failure, Outcome};
 use crate::meter::Meter;
+use crate::plan::Node;
 use crate::texts::{self, Place, SCANNED_BYTES_PER_STEP, pay_for_search};
 use crate::value::Value::{Bool, Bytes, Double, Int, Text};
 use crate::value::{List, Value};
@@ -93,6 +94,17 @@ pub fn find(name: &str, is_method: bool, arguments: usize) -> Result<&'static Fu
         Some(known) => format!("there is no function `{name}`; did you mean `{known}`?"),
         None => format!("there is no function `{name}`; docs/questions.md lists them all"),
     })
+}
+
+impl crate::Question {
+    /// Whether it calls this function anywhere.
+    pub fn calls(&self, name: &str) -> bool {
+        fn calls(node: &Node, name: &str) -> bool {
+            matches!(node, Node::Call(function, _) if function.name == name)
+                || node.children().into_iter().any(|it| calls(it, name))
+        }
+        calls(&self.plan, name)
+    }
 }
 
 impl Function {

@@ -25,14 +25,21 @@ pub struct Followed {
     silent: AgentSet,
     /// Only a match is taken from these, since another machine may have the same key.
     doubted: BTreeSet<AgentId>,
+    /// A no from these is a failure.
+    too_old: AgentSet,
 }
 
 impl Followed {
-    pub fn new(answer: &Statement, asked: Instant, doubted: BTreeSet<AgentId>) -> Self {
+    pub fn new(
+        answer: &Statement,
+        asked: Instant,
+        doubted: BTreeSet<AgentId>,
+        too_old: AgentSet,
+    ) -> Self {
         let Statement { id, expression, hosts, coverage, .. } = answer;
         let silent = hosts.listened_for().collect();
         let (id, expression, matched) = (*id, expression.clone(), coverage.matched);
-        Self { id, expression, terms: answer.into(), asked, matched, silent, doubted }
+        Self { id, expression, terms: answer.into(), asked, matched, silent, doubted, too_old }
     }
 
     /// Takes only a match from the late hosts whose no cannot be believed now.
@@ -57,6 +64,8 @@ impl Followed {
         for hosts in [&mut late.failed, &mut late.not_matched] {
             hosts.retain(|it| is_listed(it) && !self.doubted.contains(it));
         }
+        late.failed.extend(late.not_matched.extract_if(.., |it| self.too_old.contains(*it)));
+        late.failed.sort_unstable();
         let names = |agents: &Vec<AgentId>| {
             let name = |it: &AgentId| late.registry.agents[it.index()].host.clone();
             let mut names = Vec::from_iter(agents.iter().map(name));
@@ -101,6 +110,7 @@ mod tests {
             matched: 0,
             silent: ids(unheard).into_iter().collect(),
             doubted: ids(doubted).into_iter().collect(),
+            too_old: AgentSet::default(),
         }
     }
 
@@ -126,6 +136,13 @@ mod tests {
         let record = followed(&[0, 1, 2, 3, 4, 5, 6, 7], &[1, 3, 5, 7]).record(&mut late(true));
         assert_eq!(lists(&record), ["h0 h1", "h2", "h4"]);
         assert_eq!((record.heard, record.complete), (4, true));
+    }
+
+    #[test]
+    fn a_late_no_of_an_agent_that_is_too_old_is_a_failure() {
+        let too_old = ids(&[1, 5]).into_iter().collect();
+        let followed = Followed { too_old, ..followed(&[0, 1, 2, 3, 4, 5], &[]) };
+        assert_eq!(lists(&followed.record(&mut late(true))), ["h0 h1", "h2 h3 h5", "h4"]);
     }
 
     #[test]

@@ -35,6 +35,7 @@ mod moved_clones;
 mod moved_queriers;
 mod new_relays;
 mod notices;
+mod old_agents;
 mod one_host;
 mod opening;
 mod out_of_touch;

@@ -1,6 +1,7 @@
-//! Agents that were too old to read the sweep.
+//! Agents that were too old to read the sweep, or to read its question rightly.
 
-use tallyproof_sketch::{Doubt, Warning};
+use tallyproof_registry::AgentId;
+use tallyproof_sketch::{AgentSet, Doubt, Warning};
 
 use super::Collected;
 
@@ -9,17 +10,29 @@ const MAX_NAMED: usize = 10;
 impl Collected {
     /// A warning that names those that could have matched, if there were any.
     pub fn warn_of_old_agents(&self) -> Option<Warning> {
-        let agents = &self.receipts.topology.registry.agents;
         let all = Vec::from_iter(self.receipts.too_old(&self.asked.scope.could_match));
+        Some(Doubt::AgentsTooOld.saying(format!(
+            "These hosts run an agent that is too old to read so many questions at once: {}. \
+             They are listed as failed. Ask again, or upgrade them.",
+            self.some_names(&all)?
+        )))
+    }
+
+    /// Has these hosts fail if they said no, and warns of those that did.
+    pub fn take_no_denial_from_old_agents(&mut self, too_old: &AgentSet) -> Option<Warning> {
+        let denied = self.take_no_denial_from(&Vec::from_iter(too_old.iter()));
+        Some(Doubt::AgentsTooOld.saying(format!(
+            "These hosts said no, but run an agent that may miss what this question asks about: {}. \
+             They are listed as failed. Upgrade them: `tallyproof host rollout` shows the versions.",
+            self.some_names(&denied)?
+        )))
+    }
+
+    fn some_names(&self, all: &[AgentId]) -> Option<String> {
+        let agents = &self.receipts.topology.registry.agents;
         let names = Vec::from_iter(all.iter().take(MAX_NAMED).map(|it| &*agents[it.index()].host));
-        (!all.is_empty()).then(|| {
-            let rest = all.len() - names.len();
-            let rest = if rest > 0 { format!(" and {rest} more") } else { String::new() };
-            Doubt::AgentsTooOld.saying(format!(
-                "These hosts run an agent that is too old to read so many questions at once: {}{rest}. \
-                 They are listed as failed. Ask again, or upgrade them.",
-                names.join(", ")
-            ))
-        })
+        let rest = all.len() - names.len();
+        let rest = if rest > 0 { format!(" and {rest} more") } else { String::new() };
+        (!all.is_empty()).then(|| names.join(", ") + &rest)
     }
 }
