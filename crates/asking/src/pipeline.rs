@@ -120,8 +120,11 @@ impl Pipeline {
         let reply = tokio::select! {
             biased;
             reply = &mut answering => match reply {
-                // Even if the query was refused, an answer may already be saved under the key.
-                Err(refusal) if refusal.is_temporary() => checking.await.unwrap_or(Err(refusal)),
+                // Even if the query was refused, an answer may already be saved under the key. Only a
+                // refusal of its caller stands without that check.
+                Err(refusal) if !matches!(refusal.ground, Ground::Unauthorized | Ground::Forbidden) => {
+                    checking.await.unwrap_or(Err(refusal))
+                }
                 reply => reply,
             },
             settled = &mut checking => match settled {

@@ -106,7 +106,7 @@ impl Ledger {
     pub fn serving_status(&self) -> Status {
         let status = self.status();
         if status.ready && self.is_poorly_linked() {
-            let reason = "this querier's links to most of the others lose packets, or let no calls in: ask another";
+            let reason = "this querier's links to most of the others lose packets or let no calls in, or its disk is far slower than theirs: ask another";
             return Status { ready: false, reason: Some(reason.into()), ..status };
         }
         status

@@ -32,6 +32,10 @@ const PAUSES_KEPT_FOR: Duration = Duration::from_secs(20);
 const POOR_FOR_AT_LEAST: Duration = Duration::from_secs(2);
 /// A peer's first pulse after a start, a pause or an outage may take a while to get through.
 const UNCALLED_FOR_AT_LEAST: Duration = Duration::from_secs(3);
+/// Every request waits for a few of its leader's writes, and of its own querier's.
+const SLOW_WRITE: Duration = Duration::from_millis(400);
+/// Another's disk is better only if it is so many times as fast.
+const CLEARLY_FASTER: u32 = 4;
 
 /// What a querier says of itself in reply to a pulse.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -45,6 +49,8 @@ pub struct Pulse {
     /// For each querier that replies to it.
     #[serde(default)]
     seen: BTreeMap<NodeId, Losses>,
+    #[serde(default)]
+    write_time: Duration,
 }
 
 /// Losses in a row count as one, so that a short outage makes no link lossy.
@@ -59,6 +65,8 @@ pub struct Links {
     own: NodeId,
     others_needed: usize,
     is_retiring: bool,
+    /// See [`crate::store::Store::write_time`].
+    pub write_time: Duration,
     /// Its last pause, and the one before.
     paused_at: [Option<Instant>; 2],
     peers: BTreeMap<NodeId, Link>,
@@ -103,6 +111,7 @@ impl Links {
             own,
             others_needed,
             is_retiring: false,
+            write_time: Duration::ZERO,
             paused_at: [None; 2],
             peers,
             poor_until: BTreeMap::new(),
@@ -164,9 +173,16 @@ impl Links {
         link.last_reply = reply;
     }
 
-    /// Whether a majority that this querier can call includes some that cannot call it, as behind a
-    /// firewall. They still get a leader's heartbeats, so only this querier can know.
-    pub fn cannot_be_called(&self, now: Instant) -> bool {
+    /// Whether this querier would hold the others up, although they get its heartbeats. So only it can know.
+    pub fn is_a_drag(&self, now: Instant) -> bool {
+        let is_faster =
+            |it: &Pulse| it.is_willing && CLEARLY_FASTER * it.write_time < self.write_time;
+        let faster = self.replies_heard().filter(|it| is_faster(it.1)).count();
+        self.write_time > SLOW_WRITE && faster > self.others_needed || self.cannot_be_called(now)
+    }
+
+    /// Whether every majority that this querier can call has some that cannot call it, as behind a firewall.
+    fn cannot_be_called(&self, now: Instant) -> bool {
         let is_one_way =
             |it: &&Link| it.cannot_call_since.is_some_and(|at| at + UNCALLED_FOR_AT_LEAST <= now);
         let replying = self.peers.values().filter(|it| it.last_reply.is_some());
@@ -183,10 +199,12 @@ impl Links {
         let seen = replying.map(|(&id, it)| (id, it.losses(now))).collect();
         let has_paused = self.paused_at[0].is_some_and(|at| now < at + PAUSE_EXCUSES_FOR);
         let keeps_pausing = self.paused_at[1].is_some_and(|at| now < at + PAUSES_KEPT_FOR);
-        Pulse { is_willing: is_sound && !self.is_retiring, has_paused, keeps_pausing, seen }
+        let (is_willing, write_time) = (is_sound && !self.is_retiring, self.write_time);
+        Pulse { is_willing, has_paused, keeps_pausing, seen, write_time }
     }
 
-    /// The queriers that need a lossy or one-way link for a majority, while a willing one has sound links to one.
+    /// The queriers that need a lossy link for a majority, and this one if it is a drag, while a willing one has
+    /// sound links to a majority.
     pub fn poorly_linked(&mut self, is_sound: bool, now: Instant) -> BTreeSet<NodeId> {
         let own = self.pulse(is_sound, now);
         let all = BTreeMap::from_iter(self.replies_heard().chain([(self.own, &own)]));
@@ -219,7 +237,7 @@ impl Links {
         let fittest = BTreeSet::from_iter(fittest.map(|(&id, _)| id));
         if !fittest.is_empty() {
             let mut poor = Vec::from_iter(all.keys().filter(is_poor).copied());
-            poor.extend(self.cannot_be_called(now).then_some(self.own));
+            poor.extend(self.is_a_drag(now).then_some(self.own));
             self.fittest = fittest;
             self.poor_until.extend(poor.into_iter().map(|id| (id, now + POOR_FOR_AT_LEAST)));
         }
@@ -238,7 +256,8 @@ impl Links {
         let able = |(_, it): &(_, &Pulse)| it.is_willing && it.seen.len() >= self.others_needed;
         let rank = |&(id, it): &(NodeId, &Pulse)| {
             let losses: usize = it.seen.values().map(|it| it.lately).sum();
-            (!self.poor_until.contains_key(&id), it.seen.len(), !it.keeps_pausing, Reverse(losses))
+            let is_fit = !self.poor_until.contains_key(&id) && it.write_time <= SLOW_WRITE;
+            (is_fit, it.seen.len(), !it.keeps_pausing, Reverse(losses))
         };
         self.replies_heard().filter(able).max_by_key(rank).map(|it| it.0)
     }
@@ -380,6 +399,25 @@ mod tests {
         let is_lossy = |ends| leaves_the_first_site(ends) || ends == [3, 4];
         assert_eq!(play(10_000, &[], |_| true, losing(is_lossy)).1.fittest(), &[5].into());
         assert_eq!(play(10_000, &[], |id| id == 5, |_, _| 30).1.heir(), None);
+    }
+
+    #[test]
+    fn a_querier_with_a_slow_disk_steps_back_only_if_the_others_have_a_majority_of_fast_ones() {
+        for (ms, is_poor, heir) in [
+            ([800, 5, 5, 5, 800], true, 2..5),
+            ([800, 5, 5, 800, 800], false, 2..4),
+            ([300, 300, 300, 300, 800], false, 1..5),
+            ([5, 5, 5, 5, 300], false, 1..5),
+        ] {
+            let (mut links, times) =
+                (play(5000, &[], |_| true, |_, _| 30).1, ms.map(Duration::from_millis));
+            for (link, time) in links.peers.values_mut().zip(times) {
+                link.last_reply.as_mut().unwrap().write_time = time;
+            }
+            links.write_time = times[4];
+            assert_eq!(links.poorly_linked(true, Instant::now()).contains(&5), is_poor, "{ms:?}");
+            assert!(heir.contains(&links.heir().unwrap()), "{ms:?}");
+        }
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! Keeps [`crate::links`] up to date, and passes the lead on if the leader stops or cannot be called.
+//! Keeps [`crate::links`] up to date, and passes the lead on if the leader stops or is a drag.
 //!
 //! Each querier has a small exchange with each of the others, a *pulse*, ten times a second.
 
@@ -28,25 +28,27 @@ pub async fn run(node: &Node, raft: &Raft) -> Infallible {
         let mut handed_over_at: Option<Instant> = None;
         loop {
             let is_sound = node.lifecycle.borrow().is_sound();
+            let write_time = node.store().map(|it| it.write_time()).unwrap_or_default();
+            node.peers.links().write_time = write_time;
             let poor = node.peers.links().poorly_linked(is_sound, Instant::now());
             // Its neighbour led, so it may have the longest log, and would win.
             raft.runtime_config().elect(!poor.contains(&node.config.id));
             let heir = {
                 let links = node.peers.links();
-                links.heir().filter(|_| links.cannot_be_called(Instant::now()))
+                links.heir().filter(|_| links.is_a_drag(Instant::now()))
             };
             if let Some(heir) = heir.filter(|_| node.leads() && poor.contains(&node.config.id))
                 && handed_over_at.is_none_or(|at| at.elapsed() > 2 * LEASE)
             {
                 tracing::warn!(
                     to = heir,
-                    "passing the lead on, as the others cannot call this querier"
+                    "passing the lead on, as this querier's disk is slow, or it cannot be called"
                 );
                 _ = raft.trigger().transfer_leader(heir).await;
                 handed_over_at = Some(Instant::now());
             }
             if *node.poorly_linked.borrow() != poor {
-                tracing::warn!(queriers = ?poor, "these now lose packets to most of the others");
+                tracing::warn!(queriers = ?poor, "these now lose packets to most of the others, or hold them up");
                 node.poorly_linked.send_replace(poor);
             }
             let due = Instant::now() + LOOK_EVERY;

@@ -5,7 +5,7 @@ use std::fmt::Debug;
 use std::io;
 use std::ops::{Bound, Range, RangeBounds};
 use std::sync::{Arc, MutexGuard};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogIdOptionExt, LogState, RaftLogReader};
@@ -19,6 +19,7 @@ use crate::consensus::{Entry, LogId, Types, Vote, size_bytes};
 const MAX_QUEUED_JOBS: usize = 256;
 /// How much goes to a follower in one message.
 const BATCH_BYTES: usize = 1 << 20;
+const WRITE_TIME_KEPT_FOR: Duration = Duration::from_secs(20);
 
 #[derive(Clone)]
 pub struct Log {
@@ -39,6 +40,8 @@ pub(super) struct Tail {
     queued: BTreeMap<u64, Entry>,
     pub(super) extents: Extents,
     writing_since: Option<Instant>,
+    /// When each of the last few writes ended, and how long it took with its sync.
+    last_writes: [Option<(Instant, Duration)>; 3],
     pub(super) applying_since: Option<Instant>,
 }
 
@@ -85,10 +88,15 @@ fn write_jobs(store: &Store, mut queue: mpsc::Receiver<Job>) {
     while queue.blocking_recv_many(&mut jobs, MAX_QUEUED_JOBS) > 0 {
         let (writes, waiting): (Vec<_>, Vec<_>) =
             jobs.drain(..).map(|job| (job.write, job.synced)).unzip();
-        store.tail().writing_since = Some(Instant::now());
+        let began = Instant::now();
+        store.tail().writing_since = Some(began);
         let written = writes.into_iter().try_for_each(|write| write(store));
         let result = written.and_then(|()| store.sync_log());
-        store.tail().writing_since = None;
+        let mut tail = store.tail();
+        tail.writing_since = None;
+        tail.last_writes.rotate_right(1);
+        tail.last_writes[0] = Some((Instant::now(), began.elapsed()));
+        drop(tail);
         if let Err(fault) = &result {
             store.report(fault);
         }
@@ -183,6 +191,14 @@ impl Store {
         let lasts = |since: Option<Instant>, limit| since.is_some_and(|it| it.elapsed() > limit);
         // One entry may take thousands of reads to apply.
         self.reads_hang() || lasts(writing_since, STALL) || lasts(applying_since, 4 * STALL)
+    }
+
+    /// The quickest of the last few writes, or nothing if there have lately been none.
+    pub fn write_time(&self) -> Duration {
+        let writes = self.tail().last_writes;
+        let is_recent = writes[0].is_some_and(|it| it.0.elapsed() < WRITE_TIME_KEPT_FOR);
+        let quickest = writes.map(|it| it.map(|it| it.1)).into_iter().min().flatten();
+        quickest.filter(|_| is_recent).unwrap_or_default()
     }
 
     /// Before Raft starts: raises the vote to at least `vote`, and starts an empty log with `first`.

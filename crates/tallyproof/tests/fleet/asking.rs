@@ -1,5 +1,7 @@
+use std::time::Duration;
 use std::{fs, thread};
 
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::rig::{QUESTION, Rig, eventually};
@@ -144,4 +146,24 @@ fn a_comparison_that_no_host_could_satisfy_is_refused_wherever_it_is_written() {
         let said: Value = reply.unwrap().json().unwrap();
         assert!(said["reason"].as_str().is_some_and(|it| it.contains("never equals")), "{said}");
     }
+}
+
+#[test]
+fn a_repeat_gets_its_saved_answer_from_a_querier_that_is_behind_although_its_list_is_gone() {
+    let rig = Rig::start(5, 1, 1);
+    let ask = |querier| rig.client.ask_at(querier, "patch in lists.gone", Some("key")).unwrap();
+    rig.signal("q5", Signal::STOP);
+    let list = json!({ "kind": "text", "entries": ["7.2"] });
+    rig.client.until_done(|it| it.put("/v1/lists/gone", &list)).unwrap();
+    eventually("the answer is saved", || ask(0).status == 200);
+    rig.run(&["list", "withdraw", "gone"]);
+    let saved = ask(0).body;
+    thread::scope(|scope| {
+        let repeats = [(); 8].map(|()| scope.spawn(|| ask(4)));
+        thread::sleep(Duration::from_millis(100));
+        rig.signal("q5", Signal::CONT);
+        for reply in repeats.map(|it| it.join().unwrap()) {
+            assert!(reply.body == saved || reply.status == 503, "{}", reply.status);
+        }
+    });
 }
