@@ -199,8 +199,8 @@ impl OpenSweep {
         match self.waits_for(now, query) {
             Some(_) => (query.request.deadline <= now).then_some(WaitedFor::Deadline),
             None => {
-                let before = Time::from(now - self.tick.into());
-                let ran_out = self.waits_for(before, query);
+                let last_tick = Time::from(now - (self.tick + self.freezes.lateness).into());
+                let ran_out = self.waits_for(last_tick, query);
                 Some(ran_out.or(self.wait_just_given_up(now, query)).unwrap_or_default())
             }
         }

@@ -13,7 +13,8 @@ const SHORTEST_FREEZE: Duration = Duration::from_millis(400);
 #[derive(Default)]
 pub struct Freezes {
     total: Duration,
-    was_last_tick_late: bool,
+    /// How long after its time the present tick has come.
+    pub lateness: Duration,
 }
 
 impl OpenSweep {
@@ -24,8 +25,8 @@ impl OpenSweep {
     pub fn note_freeze(&mut self, now: Time) {
         let gap = now - self.tick_at;
         self.is_cut_short |= gap > TUNING.wary_patience;
-        let is_late = gap >= SHORTEST_FREEZE;
-        if !std::mem::replace(&mut self.freezes.was_last_tick_late, is_late) && is_late {
+        let last_gap = std::mem::replace(&mut self.freezes.lateness, gap);
+        if last_gap < SHORTEST_FREEZE && gap >= SHORTEST_FREEZE {
             self.freezes.total += gap;
             self.usually_done_at = self.usually_done_at + gap;
             self.direct.skip(gap);
