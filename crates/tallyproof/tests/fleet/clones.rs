@@ -790,10 +790,13 @@ fn a_host_whose_run_the_ledger_does_not_name_is_heard_and_gets_leave_again() {
     eventually("it has checked in", || rig.get("/v1/hosts/h0")["checked_in_at"].is_string());
     thread::sleep(Duration::from_secs(4));
     let other = newcomer(&rig);
+    // Or an idle sweep between the two would rightly get it leave again, and the second be refused.
+    rig.signal("h0", Signal::STOP);
     for power in [Power::Off, Power::On] {
         other.set(power);
         eventually("it is taken", || other.send(&rig.client, 0).is_ok_and(|it| it.status == 200));
     }
+    rig.signal("h0", Signal::CONT);
     eventually("its match counts", || rig.ask("true").1["count"] == HOSTS);
     eventually("it has leave", || crate::virtual_machines::latest_run(&rig, "h0") != other.run());
     // The other run has not handed over.
