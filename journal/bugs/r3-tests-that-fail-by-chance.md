@@ -47,3 +47,8 @@ Each of the first two passed 100 times of 100 on three cores that 12 fleets kept
 - `the_benchmark_measures_the_loss_that_was_asked_for` once measured 17.7%, where it demands 18%. The measurement was wrong at the edges of its window: on crowded cores it ranged from 10.6 to 41%. Drops are now counted where they happen, and it ranges from 19.6 to 20.3%.
 - `after_a_restore_a_host_does_not_answer_from_the_rule_…` failed once, when the relay brought the host its new rule before any question. It now sets its scene again in that case, and any no fails it.
 - `every_change_to_any_table_is_back_or_named_after_a_start_on_empty_disks` failed once, on a row too many. Its running host had been listed as turned away, as empty disks do to any host that calls, and the restore brought that row back with the others. The test had noted the tables before that. It now allows that one row, in that one disaster. Every row from before must still be back.
+
+## Since 0.3.0
+
+Two more were traced: [one to the product](r4-late-tick-names-no-wait.md), and [one to its scene](r4-idle-sweep-races-a-test.md).
+`a_backup_may_be_restored_on_several_queriers` passed 24 times of 24 with syncs of 150 ms, eight at once on four busy cores. So the stall has still not been seen again. The ledger's tests now log at `info`, and CI keeps a failed test's logs.

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -67,6 +68,10 @@ class LabTest(unittest.TestCase):
         cls.addClassCleanup(directory.cleanup)
         cls.dir = Path(directory.name)
         lab = subprocess.Popen([LAB, "up", "--dir", cls.dir, "--seed", "1", *cls.flags()])
+        if logs := os.environ.get("LOGS"):
+            # scripts/test names this directory if a test fails.
+            kept = Path(logs, "python", cls.__name__)
+            cls.addClassCleanup(shutil.copytree, cls.dir / "logs", kept, dirs_exist_ok=True)
         cls.addClassCleanup(lab.wait)
         cls.addClassCleanup(lab.terminate)
         manifest, deadline = cls.dir / "lab.json", time.monotonic() + 180

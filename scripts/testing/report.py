@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import json
 import re
+import shutil
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
@@ -15,7 +16,10 @@ from .stages import Stage, minutes
 
 # How a test or a script says that it could not do all of its work on this machine.
 SKIP = re.compile(r"\bskipped: .*", re.IGNORECASE)
+# How a test that has failed says where it has left its fleet.
+FLEET = re.compile(r"the fleet's logs are in (\S+)")
 LINES_SHOWN = 40
+LINES_OF_A_LOG = 15
 CHARACTERS_SHOWN = 1000
 
 
@@ -63,6 +67,23 @@ def show(title: str, output: str) -> None:
         print(line[:CHARACTERS_SHOWN])
 
 
+def keep_logs(test: Test, kept: Path) -> None:
+    """Saves all that a failed test and its fleets wrote. It prints how each log ends, since the report may be
+    all that is left of a run on another machine."""
+    kept /= re.sub(r"\W+", "-", test.name)[:200]
+    kept.mkdir(parents=True, exist_ok=True)
+    (kept / "output.log").write_text(test.output)
+    ends = {"before the panic": test.output.rpartition(" panicked at ")[0].splitlines()[:-1]}
+    for fleet in map(Path, FLEET.findall(test.output)):
+        for log in sorted([*fleet.glob("*.log"), *fleet.glob("logs/*.log")]):
+            copy = shutil.copyfile(log, kept / f"{fleet.name.lstrip('.')}-{log.name}")
+            ends[copy.name] = copy.read_text(errors="replace").splitlines()
+    for name, lines in ends.items():
+        for line in filter(None, lines[-LINES_OF_A_LOG:]):
+            print(f"{name}: {line[:CHARACTERS_SHOWN]}")
+    print(f"All of this is kept in {kept}")
+
+
 def show_times(stages: Sequence[Stage], tests: Sequence[Test]) -> None:
     print(f"\n{'Stage':16}{'began':>6} {'took':>6} {'CPU':>6} {'load':>5}")
     for it in stages:
@@ -89,7 +110,10 @@ def summarise(stages: Sequence[Stage], logs: Path, allowed_skips: Path | None) -
         failed = [test for test in own if test.failed]
         for test in failed:
             show(test.name, test.output)
+            keep_logs(test, logs / "failed")
             faults.append(f"FAILED {test.name}")
+        if failed and (logs / stage.name).is_dir():
+            print(f"The logs of the labs of this stage are in {logs / stage.name}")
         if stage.outcome != "passed" and not failed:
             show(stage.name, log)
             faults.append(f"{stage.outcome} {stage.name}, the stage")

@@ -162,6 +162,10 @@ impl Drop for Rig {
     fn drop(&mut self) {
         let _ = self.up.kill();
         let _ = self.up.wait();
+        if thread::panicking() {
+            self.dir.disable_cleanup(true);
+            eprintln!("the fleet's logs are in {}", self.dir.path().display());
+        }
     }
 }
 

@@ -89,7 +89,8 @@ impl Cuts {
 
 impl Cluster {
     pub fn stopped(size: u64) -> Cluster {
-        let filter = tracing_subscriber::EnvFilter::from_default_env();
+        let filter = tracing_subscriber::EnvFilter::try_from_default_env()
+            .unwrap_or_else(|_| "error,tallyproof_ledger=info".into());
         _ = tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init();
         Cluster {
             running: BTreeMap::new(),

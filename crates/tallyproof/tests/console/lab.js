@@ -2,9 +2,17 @@
 
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import {
+  cpSync,
+  existsSync,
+  mkdirSync,
+  mkdtempSync,
+  readFileSync,
+  rmSync,
+  writeFileSync,
+} from "node:fs";
 import { tmpdir } from "node:os";
-import { delimiter, join, resolve } from "node:path";
+import { basename, delimiter, join, resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import { chromium } from "playwright-core";
@@ -60,6 +68,11 @@ export async function startLab(hosts, ...options) {
     async stop() {
       up.kill();
       await ended;
+      // scripts/test names this directory if a test fails.
+      if (process.env.LOGS) {
+        const kept = join(process.env.LOGS, "console", basename(process.argv[1]), basename(dir));
+        cpSync(join(dir, "logs"), kept, { recursive: true });
+      }
       rmSync(dir, { recursive: true });
     },
   };
