@@ -79,8 +79,8 @@ The likely cause is that a wide sweep closes at its deadline, 4 s, with hosts st
 | Loss in bursts of 200 ms, at 600 a minute | 88/150, median 4.10 s | 1.21 |
 | 20,000 small stores, at 50 a minute | 15/16, median 3.39 s | 0.04, 2.2 |
 
-**The judge rejected 4 answers in the row of bursts.** Only the first reason was kept: it listed `s0012-camera-11`, "which did not match or was not running". That is very likely the lab's fault, though it was not reproduced.
-On that seed the host is one of those that are down for good. The lab stops such a host only once it has linked with all its relays, and with bursts it calls a fleet ready while up to 0.65% have not. So the host could still answer, while the truth took it for down. The mend is to stop every such host when the fleet is declared ready, and it has not been made.
+**The judge rejected 4 answers in the row of bursts.** Only the first reason was kept: it listed `s0012-camera-11`, "which did not match or was not running". That was [the lab's fault](bugs/r4-absent-hosts-answer-in-the-lab.md), as far as a small fleet can show.
+On that seed the host is one of those that are down for good. The lab stopped such a host only once it had linked with all its relays, and with bursts it calls a fleet ready while up to 0.65% have not. So the host could still answer, while the truth took it for down. Since `932ea0fd` every such host is stopped when the fleet is ready.
 
 ## The way there
 

@@ -12,7 +12,7 @@ use tallyproof_lab::{Plan, inventory};
 use tallyproof_querier::config::QuerierConfig;
 use tallyproof_relay::RelayConfig;
 
-use crate::rig::{Rig, host, list, text};
+use crate::rig::{Rig, eventually, host, list, text};
 
 #[test]
 fn unplugged_hosts_are_silent_until_heal_and_give_no_notice() {
@@ -68,6 +68,23 @@ fn on_an_uneven_fleet_the_hosts_that_the_manifest_calls_absent_are_the_ones_not_
         assert_eq!(BTreeSet::from_iter(list(&answer["unheard_hosts"]).iter().map(text)), absent);
         rig.restart(Signal::TERM);
     }
+}
+
+/// With such outages, a fleet is ready while many hosts have linked with only some of their relays.
+#[test]
+fn an_absent_host_that_had_yet_to_link_when_the_fleet_was_ready_is_in_no_answer() {
+    let flags = ["--uneven", "absent", "--seed", "1", "--loss", "0.5", "--burst-ms", "1000"];
+    let rig = Rig::with_inventory(&flags);
+    let absent = inventory::read(text(&rig.manifest()["absent"]).as_ref()).unwrap();
+    let mut heard = BTreeSet::new();
+    eventually("half of the hosts have been heard", || {
+        let answer = rig.ask("true").1;
+        heard
+            .extend(answer["hosts"].as_array().into_iter().flatten().map(|it| text(it).to_owned()));
+        heard.len() >= 100
+    });
+    let listed = Vec::from_iter(absent.iter().map(|it| &it.host).filter(|it| heard.contains(*it)));
+    assert!(listed.is_empty(), "the judge takes these for down: {listed:?}");
 }
 
 #[test]
