@@ -62,6 +62,8 @@ pub(super) struct Checked {
     /// Fewer than `monitors` if the queriers refused one, and then why.
     made: usize,
     refusal: Option<String>,
+    /// Those that had had no check by the end of the run.
+    never_checked: usize,
     /// The monitors whose last verified check was never older than their period and its grace.
     on_time: usize,
     longest_gap_s: f64,
@@ -69,7 +71,7 @@ pub(super) struct Checked {
     /// or a bound that the truth contradicts.
     checks: usize,
     verified: usize,
-    pub wrong: usize,
+    wrong: usize,
 }
 
 impl Monitors {
@@ -129,11 +131,12 @@ impl Running {
     pub fn finish(self, [start_ms, end_ms]: [u64; 2]) -> Result<Option<Finished>> {
         let every_ms = u64::from(self.every_s) * 1000;
         let allowed_ms = every_ms + LEAST_GRACE_MS.max(every_ms / 10);
-        let (mut checks, mut on_time, mut longest_ms) = (Vec::new(), 0, 0);
+        let (mut checks, mut never_checked, mut on_time, mut longest_ms) = (Vec::new(), 0, 0, 0);
         for (&number, (condition, made_ms)) in &self.made {
             let reply = self.client.get(&format!("{}/history?limit=1440", path(number)))?;
             let mut own = reply.success()?.json::<MonitorHistory>()?.checks;
             own.retain(|check| unix_ms(check) <= end_ms);
+            never_checked += usize::from(own.is_empty());
             let verified = Vec::from_iter(own.iter().filter(|it| is_verified(it)).map(unix_ms));
             let gap_ms = longest_gap_ms(*made_ms, &verified, [start_ms, end_ms]);
             on_time += usize::from(!verified.is_empty() && gap_ms <= allowed_ms);
@@ -146,6 +149,7 @@ impl Running {
             every_s: self.every_s,
             made: self.made.len(),
             refusal: self.refusal.clone(),
+            never_checked,
             on_time,
             longest_gap_s: longest_ms as f64 / 1e3,
             checks: checks.len(),
@@ -179,12 +183,22 @@ impl Finished {
     }
 }
 
+impl Checked {
+    /// Whether every monitor was allowed and checked, and no check was wrong.
+    pub fn is_right(&self) -> bool {
+        self.made == self.monitors && self.never_checked + self.wrong == 0
+    }
+}
+
 impl fmt::Display for Checked {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { monitors, every_s, made, on_time, longest_gap_s, checks, verified, .. } = self;
         write!(f, "monitors {on_time}/{monitors} on time")?;
         if made < monitors {
             write!(f, ", only {made} allowed")?;
+        }
+        if self.never_checked > 0 {
+            write!(f, ", {} never checked", self.never_checked)?;
         }
         write!(f, ", gap {longest_gap_s:.0} s for {every_s}")?;
         writeln!(f, ", {verified}/{checks} checks verified, {} wrong", self.wrong)

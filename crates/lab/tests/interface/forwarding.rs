@@ -278,7 +278,8 @@ fn a_successor_resumes_a_scoped_question_and_a_repeated_request_joins_it() {
             let reply = client.ask_at(others[0], question, Some(&key));
             rig.fault(&["resume", &sweeper]);
             let answer: Value = reply.unwrap().json().unwrap();
-            answer["count"] == 6 && answer["saved"] == true && all_resumed() > before
+            assert_eq!([&answer["count"], &answer["saved"]], [&json!(6), &json!(true)], "{answer}");
+            all_resumed() > before
         })
     };
     assert!((0..4).any(is_resumed));

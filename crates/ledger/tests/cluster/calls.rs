@@ -123,8 +123,9 @@ async fn a_call_fails_when_the_leader_falls_silent_with_its_connections_open() {
     let (leader, follower) = roles(&cluster).await;
     let endless = Endless::start(&cluster, leader, follower, long_deadline()).await;
     cluster.cuts.separate(&[leader], &cluster.all_but(&[leader]));
-    let error = endless.error().await;
+    let (cut_at, error) = (Instant::now(), endless.error().await);
     assert!(matches!(&error, CallError::Lost(_)), "{error}");
+    assert!(cut_at.elapsed() < Duration::from_secs(20), "the silence did not end it: {error}");
     cluster.at(leader).watch_leader().wait_for(|now| *now != Some(leader)).await.unwrap();
 }
 

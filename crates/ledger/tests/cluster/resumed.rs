@@ -161,6 +161,24 @@ async fn queriers_restored_into_new_processes_on_a_clock_that_ran_on_lose_no_cha
     .await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+// Known bug (lost data): journal/bugs/r3-k1-resumed-querier-votes.md
+#[should_panic(expected = "a confirmed change is lost")]
+async fn a_querier_that_nothing_shows_to_be_resumed_loses_no_change() {
+    let cluster = resumed_from_memory(1, let_the_clock_run_on).await;
+    cluster.save(4, 2..3).await;
+    cluster.at(4).sync(long_deadline()).await.unwrap();
+    assert!(cluster.at(4).get(AUDIT, "revoked").unwrap().is_some(), "a confirmed change is lost");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+// Known bug (lost data): journal/bugs/r3-k1-resumed-querier-votes.md
+#[should_panic(expected = "a saved answer is said not to exist")]
+async fn two_queriers_that_nothing_shows_to_be_resumed_deny_no_answer() {
+    let cluster = resumed_from_memory(2, let_the_clock_run_on).await;
+    await_answer(cluster.at(4), 1).await;
+}
+
 /// It gives the same bytes as one that was only paused, which must vote. So the others go on without the
 /// change, but the disks that have it are never mixed with theirs or overwritten, and say why.
 #[tokio::test(flavor = "multi_thread")]

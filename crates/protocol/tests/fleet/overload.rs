@@ -358,6 +358,13 @@ fn questions_that_an_overloaded_fleet_cannot_finish_are_refused_and_never_suspec
     overload_with_requests_that_cost(250, 13);
 }
 
+#[test]
+fn a_fleet_that_is_three_times_slower_still_often_refuses_what_it_cannot_finish() {
+    // Which seeds fail is chance, so not even the first must pass.
+    let passes = |&seed: &u64| is_good(&ask_too_much(700, seed).1);
+    assert_eq!((13..25).filter(passes).take(4).count(), 4);
+}
+
 /// On about one seed in four, the first few sweeps leave it over ten seconds behind, before any
 /// reply can show that.
 #[test]
@@ -414,12 +421,20 @@ fn on_thirty_lans(hosts: usize, seed: u64, term: Option<u64>) -> World {
     world
 }
 
-fn overload_with_requests_that_cost(micros: u64, seed: u64) {
+fn ask_too_much(micros: u64, seed: u64) -> (World, String) {
     let mut world = on_thirty_lans(1500, seed, None);
     share_a_processor(&mut world, 1, micros);
     let letters = ask_steadily(&mut world, 300, 60);
-    let is_good = !letters.contains('x') && letters[150..].matches('v').count() >= 8;
-    assert!(is_good, "too few were answered, or some badly: {letters}");
+    (world, letters)
+}
+
+fn is_good(letters: &str) -> bool {
+    !letters.contains('x') && letters[150..].matches('v').count() >= 8
+}
+
+fn overload_with_requests_that_cost(micros: u64, seed: u64) {
+    let (mut world, letters) = ask_too_much(micros, seed);
+    assert!(is_good(&letters), "too few were answered, or some badly: {letters}");
     assert_eq!(ask_steadily(&mut world, 4, 2000), "vvvv");
 }
 

@@ -21,7 +21,7 @@ use crate::{
     direct::{hide, open_quickly},
     healing::in_layer,
     pages::{page_in, volley},
-    world::{BUDGET, World, assert_exactly, ms, on_every_seed, on_most_seeds, port},
+    world::{BUDGET, World, assert_exactly, ms, on_most_seeds, port},
 };
 
 const CLAIM: Claim = Claim([7; 16]);
@@ -122,7 +122,7 @@ impl Pair {
 
 #[test]
 fn whenever_the_sweeper_is_lost_the_same_sweep_is_answered_at_most_800_ms_later() {
-    on_most_seeds((2, 3), 1, |seed| {
+    on_most_seeds((3, 3), 1, |seed| {
         let time = |lost_after: Option<u64>| {
             let mut pair = Pair::new(240, seed);
             pair.world.unplug(|n| n == 100);
@@ -134,7 +134,7 @@ fn whenever_the_sweeper_is_lost_the_same_sweep_is_answered_at_most_800_ms_later(
                 ticket = pair.claim().unwrap();
             }
             assert_exactly(&pair.answer(ticket), 30);
-            on_every_seed(|| assert_eq!(pair.world.sweeps.len(), sweeps + 1));
+            assert_eq!(pair.world.sweeps.len(), sweeps + 1);
             pair.world.now - asked_at
         };
         let usual = time(None);
@@ -404,23 +404,34 @@ fn neither_a_slow_fleet_nor_one_top_relay_makes_the_queriers_own_link_look_bad()
     assert_eq!((reach.stores, reach.loss_percent), (12, 0));
 }
 
+/// On a full link, the liars' pongs all get through. On a clear one, they send none.
+fn reach_with_a_third_of_the_top_relays_lying(is_full: bool) -> Reach {
+    let mut world = World::new(240, 24, 3, 13);
+    let tops = in_layer(&world, 0);
+    let liars = Vec::from_iter(tops[..tops.len() / 3].iter().copied().map(port));
+    assert!(!liars.is_empty());
+    let mut rng = world.fork_rng();
+    world.drop_if(move |sent| match liars.contains(&sent.from) {
+        true => !is_full,
+        false => is_full && sent.to() == 0 && rng.random_bool(0.8),
+    });
+    reach_under_load(&mut world)
+}
+
 #[test]
 fn a_few_top_relays_can_neither_fake_a_full_link_nor_hide_one() {
-    for is_full in [false, true] {
-        let mut world = World::new(240, 24, 3, 13);
-        let tops = in_layer(&world, 0);
-        let liars = Vec::from_iter(tops[..tops.len() / 3].iter().copied().map(port));
-        assert!(!liars.is_empty());
-        let mut rng = world.fork_rng();
-        // On a full link, the liars' pongs all get through. On a clear one, they send none.
-        world.drop_if(move |sent| match liars.contains(&sent.from) {
-            true => !is_full,
-            false => is_full && sent.to() == 0 && rng.random_bool(0.8),
-        });
-        let reach = reach_under_load(&mut world);
-        assert_eq!(reach.loss_percent > 50, is_full, "{reach:?}");
-        assert!(is_full || !reach.is_congested, "{reach:?}");
-    }
+    let [clear, full] = [false, true].map(reach_with_a_third_of_the_top_relays_lying);
+    assert!(clear.loss_percent <= 50 && !clear.is_congested, "{clear:?}");
+    assert!(full.loss_percent > 50, "{full:?}");
+}
+
+/// A sweeper that takes its losses for its own link's fault hands the role on, with the load.
+#[test]
+// Known bug (degraded): journal/loosened-checks.md
+#[should_panic(expected = "it does not blame the load")]
+fn a_few_top_relays_cannot_hide_that_load_has_filled_the_link() {
+    let reach = reach_with_a_third_of_the_top_relays_lying(true);
+    assert!(reach.is_congested, "it does not blame the load: {reach:?}");
 }
 
 #[test]

@@ -384,6 +384,22 @@ fn a_repeat_with_no_id_is_a_new_change_and_is_in_the_audit_log_as_one() {
     assert_eq!(done_by_admin(&rig).iter().filter(|it| it["action"] == "question.name").count(), 3);
 }
 
+/// The last request stands for a repeat of the first, or one that was held up.
+#[test]
+// Known bug (lost data): journal/callers-say-what-they-mean.md
+#[should_panic(expected = "it undid the later change")]
+fn a_repeat_with_no_id_undoes_no_later_change() {
+    let rig = Rig::start(3, 0, 0);
+    let put = |id: Option<&str>, wording| {
+        Caller::of(&rig).until_done(0, "PUT /v1/questions/q", id, &json!({ "where": wording })).0
+    };
+    put(None, "true");
+    assert!(put(Some(&new_id(&rig)), "false") < 300);
+    put(None, "true");
+    let wording = &rig.get("/v1/questions")["questions"][0]["where"];
+    assert_eq!(wording, "false", "it undid the later change");
+}
+
 #[test]
 fn a_request_with_no_id_that_lay_in_a_frozen_querier_past_its_deadline_is_not_applied() {
     let rig = Rig::start(3, 0, 0);

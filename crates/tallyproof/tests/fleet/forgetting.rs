@@ -212,8 +212,8 @@ fn a_restore_forgets_no_doubt() {
     assert_no_doubt_is_lost(&mut rig);
 }
 
-#[test]
-fn an_answer_says_that_a_restore_has_forgotten_the_matches_since_its_backup() {
+/// `h0` has first matched since the backup, and is silent.
+fn answer_after_a_restore_from_before_a_match() -> Value {
     let mut rig = Rig::start(3, 1, 2);
     ledger(&rig, "backup");
     rig.set_facts("h0", json!({ "patch": "infected" }));
@@ -222,7 +222,21 @@ fn an_answer_says_that_a_restore_has_forgotten_the_matches_since_its_backup() {
     crate::regaining::restore_whole(&mut rig);
     let answer = saved(&rig, json!({ "where": INFECTED }));
     assert_ne!(answer["interval"][1], 0, "{answer}");
+    answer
+}
+
+#[test]
+fn an_answer_says_that_a_restore_has_forgotten_the_matches_since_its_backup() {
+    let answer = answer_after_a_restore_from_before_a_match();
     assert!(answer["doubts"].as_array().unwrap().contains(&json!("matches_forgotten")), "{answer}");
+}
+
+#[test]
+// Known bug (misleading): journal/bugs/r3-031-new-leader-forgets-matches.md
+#[should_panic(expected = "the match is forgotten")]
+fn a_restore_forgets_no_match_that_was_first_heard_since_its_backup() {
+    let answer = answer_after_a_restore_from_before_a_match();
+    assert_eq!(answer["silent_hosts"], json!(["h0"]), "the match is forgotten");
 }
 
 #[test]

@@ -223,7 +223,9 @@ fn play_on(rig: Rig, upkeep: Option<Upkeep>, mut kinds: Vec<usize>, seed: u64, d
     after.entry("bars").and_modify(|bars| bars.retain(is_due));
     // Empty disks turn h0 away if it calls meanwhile, and that change comes back too.
     if disaster == Disaster::RestoredLate {
-        after.entry("turned-away").and_modify(|rows| rows.retain(|it| !it.contains(r#"\"h0\""#)));
+        let is_due =
+            |row: &String| before["turned-away"].contains(row) || !row.contains(r#"\"h0\""#);
+        after.entry("turned-away").and_modify(|rows| rows.retain(is_due));
     }
     // It also brings back as a stray a successor that the backup lacks.
     for row in before.get("successor-runs").into_iter().flatten() {

@@ -212,6 +212,19 @@ fn a_revocation_that_no_keeper_has_taken_warns_that_a_restore_would_lose_it() {
     });
 }
 
+#[test]
+// Known bug (lost data): journal/bugs/r3-k02-every-keeper-is-cut-off.md
+#[should_panic(expected = "a revoked token works")]
+fn a_revocation_that_no_node_outside_the_ledger_heard_of_outlasts_a_restore() {
+    let (rig, fired) =
+        restored_from_a_stale_keepsake(|rig| _ = rig.run(&["token", "revoke", "fired"]));
+    eventually("the token is refused", || {
+        let status = status(&rig, &fired);
+        assert_ne!(status, 200, "a revoked token works");
+        status == 401
+    });
+}
+
 /// `h0` and `h1` match, enrolled since the backup, and never call.
 fn restored_with_no_keepsake() -> Rig {
     let mut rig = Rig::start(3, 1, 0);
@@ -241,6 +254,20 @@ fn a_confirmed_restore_names_what_it_may_lack_and_takes_back_an_unrecorded_host_
     assert!(audit_log(&rig).contains("without any enrolment or revocation that no keepsake"));
     ["h0", "h1"].iter().for_each(|host| rig.launch(host));
     eventually("both are counted", || rig.ask(QUESTION).1["interval"] == json!([2, 2]));
+}
+
+#[test]
+// Known bug (wrong answer): journal/bugs/r3-k24-confirmed-restore-lacks-a-host.md
+#[should_panic(expected = "a host is outside the interval")]
+fn a_confirmed_restore_allows_for_hosts_that_nothing_records() {
+    let rig = restored_with_no_keepsake();
+    rig.run(&["restore", "confirm"]);
+    eventually("an answer is verified", || {
+        let answer = rig.ask(QUESTION).1;
+        let most = answer["interval"][1].as_u64();
+        assert!(most.is_none_or(|it| it >= 2), "a host is outside the interval: {answer}");
+        answer["status"] == "verified"
+    });
 }
 
 #[test]
@@ -329,6 +356,15 @@ fn an_answer_that_an_unnoticed_rollback_lost_is_missing_and_its_id_goes_to_no_ot
         assert_ne!(status, 200);
         status == 404
     });
+}
+
+#[test]
+// Known bug (lost data): journal/bugs/r3-005-rollback-is-not-noticed.md
+#[should_panic(expected = "the rollback is not noticed")]
+fn a_rollback_that_loses_only_an_answer_that_no_keeper_has_heard_of_is_noticed() {
+    let (rig, _) = rolled_back_past_an_answer(false);
+    await_whole(&rig);
+    assert!(audit_log(&rig).contains("ledger.restore"), "the rollback is not noticed");
 }
 
 fn audit_log(rig: &Rig) -> String {

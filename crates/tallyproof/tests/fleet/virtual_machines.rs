@@ -352,6 +352,24 @@ fn a_stopped_disk_whose_exact_copy_took_over_is_found_when_it_starts() {
     start_as_an_older_disk(&mut rig, "h2");
 }
 
+#[test]
+// Known bug (wrong answer): journal/handover.md
+#[should_panic(expected = "the original is ruled out")]
+fn an_exact_copy_of_a_stopped_disk_does_not_say_no_for_its_original() {
+    let mut rig = guest();
+    rig.stop("h2", Signal::TERM);
+    copy_of(&rig, "h2", "copy");
+    rig.set_facts("h2", json!({ "patch": "7.2" }));
+    start_the_copy(&mut rig);
+}
+
+#[test]
+// Known bug (wrong answer): journal/handover.md
+#[should_panic(expected = "the original is ruled out")]
+fn an_older_copy_of_a_guest_is_doubted_although_its_hypervisor_is_hidden() {
+    start_the_copy(&mut with_an_older_copy(guest_with("fpu avx")));
+}
+
 /// With a maker's card and nothing that shows a hypervisor, a copy sends what a write filter does.
 #[test]
 fn a_guest_whose_hypervisor_is_hidden_is_found_once_it_runs_beside_its_copy() {
@@ -545,6 +563,21 @@ fn guests_that_lose_power_are_listed_a_few_times_at_most_and_are_dismissed_toget
     rig.run(&dismiss(&["--since", "2100-01-01T00:00:00Z"]));
     rig.client.delete("/v1/clones?until=2020-01-01T00:00:00Z").unwrap().success().unwrap();
     assert_eq!(listed(&rig), 16);
+
+    // It carries no change ID, so a repeat must find nothing more to end.
+    let dates = |rig: &Rig| -> Vec<jiff::Timestamp> {
+        let date = |it: &Value| it["since"].as_str().unwrap().parse().unwrap();
+        clones(rig).as_array().unwrap().iter().map(date).collect()
+    };
+    let mut later = dates(&rig);
+    let until = *later.iter().min().unwrap();
+    later.retain(|&it| it > until);
+    for is_repeat in [false, true] {
+        let reply = rig.client.delete(&format!("/v1/clones?until={until}")).unwrap();
+        let hosts = reply.success().unwrap().json::<Value>().unwrap()["hosts"].take();
+        assert!(!is_repeat || hosts == 0, "the repeat ended the runs of {hosts} hosts");
+        eventually("just the later runs are left", || dates(&rig) == later);
+    }
 
     rig.run(&dismiss(&["--store", "s0"]));
     eventually("the other store is left", || rig.ask(NOBODY).1["interval"] == json!([0, 2]));

@@ -182,7 +182,9 @@ mod tests {
     // Known bug (degraded): journal/bugs/72-stores-with-an-honest-route.md
     #[should_panic(expected = "hosts said that they match, but no witness")]
     fn witnesses_outlast_bursts_on_the_only_honest_route() {
-        assert_eq!(draws(FleetProfile::Uniform, 10_100_764).take(40).flatten().next(), None);
+        let broken = Vec::from_iter(draws(FleetProfile::Uniform, 10_100_764).take(80).flatten());
+        assert!(broken.len() <= 16, "one draw in 17 used to fail, and now {} of 80", broken.len());
+        assert_eq!(broken.first(), None);
     }
 
     /// Its store has four sound routes, which share the uplink. That is out for half a second.
@@ -211,6 +213,13 @@ mod tests {
         let broken = Vec::from_iter(draws(FleetProfile::Uniform, 10_203_651).take(240).flatten());
         assert!(broken.len() <= 40, "{broken:?}");
         assert!(broken.iter().all(|it| it.contains("the answer is Suspect")), "{broken:?}");
+    }
+
+    #[test]
+    // Known bug (degraded): journal/loosened-checks.md
+    #[should_panic(expected = "the answer is Suspect")]
+    fn a_stores_last_relay_brings_enough_witnesses_on_every_draw() {
+        assert_eq!(draws(FleetProfile::Uniform, 10_203_651).take(240).flatten().next(), None);
     }
 
     /// It has been down, and bursts hold up its store's first receipts for 2.2 s.

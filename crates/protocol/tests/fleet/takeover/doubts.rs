@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use tallyproof_protocol::wire::Request;
+use tallyproof_protocol::{Ticket, wire::Request};
 use tallyproof_registry::AgentId;
 use tallyproof_sketch::{Answer, Status};
 
@@ -111,22 +111,41 @@ fn a_notice_that_the_successor_has_read_hides_no_match_among_its_copies() {
     assert_exactly(&pair.claimed_answer(), 1);
 }
 
-/// Nobody claims the first question, since its caller went with the sweeper.
-#[test]
-fn matches_that_testified_to_the_last_sweeper_cannot_be_hidden_from_a_new_question() {
+/// Relays hide eight matches once they have seen them asked to testify, and `then` has played. Nobody claims
+/// that question, since its caller went with the sweeper.
+fn status_after_hiding_matches_that_testified(then: impl FnOnce(&mut Pair, Ticket)) -> Status {
     let mut pair = Pair::new(6000, 3);
     let first = pair.world.agent_port(0);
     let asked = pair
         .world
         .tap(move |sent| matches!(sent.request()?, Request::Witness(_)).then(|| sent.to() - first));
-    pair.submit("n < 8");
+    let ticket = pair.submit("n < 8");
     let mut testified = BTreeSet::new();
     while testified.range(..8).count() < 8 {
         pair.pass(1);
         testified.extend(asked.try_iter());
     }
+    then(&mut pair, ticket);
     pair.lose_the_sweeper();
     pair.world.restart_relays();
     pair.world.unplug(|n| n < 8);
-    assert_eq!(pair.world.ask("n < 8").status, Status::Suspect);
+    pair.world.ask("n < 8").status
+}
+
+#[test]
+fn matches_that_testified_to_the_last_sweeper_cannot_be_hidden_from_a_new_question() {
+    assert_eq!(status_after_hiding_matches_that_testified(|_, _| {}), Status::Suspect);
+    let until_answered = |pair: &mut Pair, ticket| _ = pair.answer(ticket);
+    assert_eq!(status_after_hiding_matches_that_testified(until_answered), Status::Suspect);
+}
+
+#[test]
+// Known bug (misleading): journal/bugs/r4-unsaved-answer-teaches-no-successor.md
+#[should_panic(expected = "the successor has forgotten them")]
+fn matches_of_an_answer_that_was_lost_unsaved_cannot_be_hidden_from_a_new_question() {
+    let status = status_after_hiding_matches_that_testified(|pair, ticket| {
+        pair.answer(ticket);
+        pair.pass(200);
+    });
+    assert_eq!(status, Status::Suspect, "the successor has forgotten them");
 }

@@ -11,7 +11,10 @@ use tallyproof_registry::QuerierId;
 use tallyproof_sketch::{Answer, Status};
 
 use super::{CLAIM, Pair, roles};
-use crate::world::{BUDGET, World, assert_exactly, ms};
+use crate::{
+    overload::share_a_processor,
+    world::{BUDGET, World, assert_exactly, ms},
+};
 
 const HOSTS: usize = 480;
 
@@ -37,7 +40,11 @@ struct Queriers {
 
 impl Queriers {
     fn new(seed: u64) -> Self {
-        let mut pair = Pair::new(HOSTS, seed);
+        Self::of(HOSTS, seed)
+    }
+
+    fn of(hosts: usize, seed: u64) -> Self {
+        let mut pair = Pair::new(hosts, seed);
         let sound = (0..10).fold(Reach::default(), |_, _| super::gauge(&mut pair.world));
         let mut all = Vec::from_iter((0..5).map(|id| Succession::new(id, 0..5, 0)));
         all.iter_mut().for_each(|it| it.set_fitness(Readiness::Ready, sound));
@@ -134,11 +141,40 @@ fn a_sweeper_whose_own_link_loses_witnesses_or_some_hosts_is_replaced_after_two_
     }
 }
 
+#[test]
+// Known bug (degraded): journal/loosened-checks.md
+#[should_panic(expected = "another querier would have verified it")]
+fn a_sweeper_whose_own_link_loses_witnesses_or_some_hosts_is_replaced_before_it_answers() {
+    for (seed, fault) in (0..).zip(FAULTS) {
+        let mut queriers = Queriers::new(seed);
+        queriers.is_own_link = true;
+        fault(&mut queriers.pair.world);
+        let status = queriers.ask().status;
+        assert_eq!(status, Status::Verified, "another querier would have verified it");
+    }
+}
+
+/// The hosts can answer about two questions a second, and are asked ten.
+#[test]
+fn a_fleet_that_is_asked_too_much_keeps_its_sweeper() {
+    for seed in 0..2 {
+        let mut queriers = Queriers::new(seed);
+        share_a_processor(&mut queriers.pair.world, 1, 700);
+        for n in 1..=300 {
+            queriers.pair.world.submit(&format!("n < 20 && n != -{n}"));
+            queriers.step();
+        }
+        let answers = queriers.pair.world.replies.values().flatten().count();
+        assert!(answers < 200, "it was not overloaded: {answers} answers");
+        assert_eq!(queriers.moves(), 0, "seed {seed}");
+    }
+}
+
 /// Repeats bring some hosts, so a sweep may miss more or less than half of them.
 #[test]
 fn a_sweeper_whose_own_link_passes_pongs_and_one_reply_in_a_hundred_is_replaced_within_12_s() {
-    for seed in 0..4 {
-        let (mut queriers, mut replies) = (Queriers::new(seed), 0);
+    for (hosts, seed) in [(HOSTS, 0), (HOSTS, 1), (HOSTS, 2), (HOSTS, 3), (1200, 6)] {
+        let (mut queriers, mut replies) = (Queriers::of(hosts, seed), 0);
         queriers.is_own_link = true;
         queriers.pair.world.drop_if(move |sent| {
             let is_reply = sent.to() == 0 && sent.frame().kind == Kind::FromChild;
@@ -150,7 +186,9 @@ fn a_sweeper_whose_own_link_passes_pongs_and_one_reply_in_a_hundred_is_replaced_
             queriers.pass(4);
         }
         assert_eq!(queriers.moves(), 1, "seed {seed}");
-        assert_exactly(&queriers.ask(), HOSTS as u64);
+        let answer = queriers.ask();
+        assert_eq!((answer.status, answer.count), (Status::Verified, Some(hosts as u64)));
+        assert!(answer.exact || hosts > HOSTS, "only so many matches are sampled");
     }
 }
 
