@@ -16,7 +16,7 @@ A model compared the tests of `57f6bfec` with those of `fd6e1ac4`, and listed 24
 | 9 | Fleets' disks are in memory, so a sync takes no time. | **Open.** `scripts/testing/apart --syncs-take` slows them by hand. |
 | 10 | Expected failures of lost data and wrong answers had become passing tests of smaller claims. | They are back, beside those: a repeat with no ID, a rollback that loses only an answer, a revocation that no keeper took, a resumed querier (two), a copy of a virtual machine (two), a host that a restore has no record of, and a match that it forgets. A copy of memory, or from an agent of 0.2.1, has none. |
 | 11 | A restore ends an excuse that was confirmed. | It stands, as a change of design that [the manual](../docs/monitors.md) states. The alarm then waits for that host, so no match is missed. |
-| 12 | Nothing demanded that overload leaves the sweeper's role alone. | `a_fleet_that_is_asked_too_much_keeps_its_sweeper` does, and held on 20 seeds of 20. It overloads the hosts. **The moves at a million hosts, where the sweeper itself is short of CPU, have no test.** |
+| 12 | Nothing demanded that overload leaves the sweeper's role alone. | `a_fleet_that_is_asked_too_much_keeps_its_sweeper` does. It overloads the hosts. **The moves at a million hosts, where the sweeper itself is short of CPU, have no test.** |
 | 13 | A querier had to doubt its reach before its first poor answer, and may now give two. | `a_sweeper_whose_own_link_loses_witnesses_or_some_hosts_is_replaced_before_it_answers` is expected to fail. |
 | 14 | The audit accepts a refusal where no majority can save, and demanded an unsaved count. | It stands, as [a change of design](no-majority.md). A refusal passes only while no majority exists. The two tests that lost a claim with it were not restored. |
 | 15 | A call to a silent leader could fail in any way. | It must be lost within 20 s. Its deadline's own error never passed. |

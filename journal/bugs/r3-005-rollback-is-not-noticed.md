@@ -24,4 +24,4 @@
 
 **Fourth fix.** A rollback to snapshots of running queriers was not noticed if it lost only answers. While answers are saved, the leader now writes a row every 10 s, which makes a new keepsake. The test is `a_rollback_that_loses_only_an_answer_is_noticed`. Each keeper fetches and syncs that keepsake, so the pause grows by a second for every 10 kB of it, to a few minutes in a large fleet.
 
-**Also open.** A rollback that loses only answers since the last such row is still not noticed. Only waiting for the relays before each reply would close that, and they could then hold answers up. `so_is_one_that_loses_only_an_answer_that_no_keeper_has_heard_of` is expected to fail.
+**Also open.** A rollback that loses only answers since the last such row is still not noticed. Only waiting for the relays before each reply would close that, and they could then hold answers up. `a_rollback_that_loses_only_an_answer_that_no_keeper_has_heard_of_is_noticed` is expected to fail.
