@@ -19,7 +19,8 @@ SKIP = re.compile(r"\bskipped: .*", re.IGNORECASE)
 # How a test that has failed says where it has left its fleet.
 FLEET = re.compile(r"the fleet's logs are in (\S+)")
 LINES_SHOWN = 40
-LINES_OF_A_LOG = 15
+LINES_OF_A_LOG = 10
+CHARACTERS_OF_A_LOG = 300
 CHARACTERS_SHOWN = 1000
 
 
@@ -80,7 +81,7 @@ def keep_logs(test: Test, kept: Path) -> None:
             ends[copy.name] = copy.read_text(errors="replace").splitlines()
     for name, lines in ends.items():
         for line in filter(None, lines[-LINES_OF_A_LOG:]):
-            print(f"{name}: {line[:CHARACTERS_SHOWN]}")
+            print(f"{name}: {line[:CHARACTERS_OF_A_LOG]}")
     print(f"All of this is kept in {kept}")
 
 
