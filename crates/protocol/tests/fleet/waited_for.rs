@@ -23,6 +23,8 @@ fn a_sweeper_that_wakes_late_names_the_wait_that_ended_meanwhile() {
         let ticket = world.submit("n < 3").unwrap();
         world.pass(ms(900));
         let answer = world.answer(ticket, |world| world.now = world.now + ms(late_ms));
-        assert_eq!(answer.waited_for, Some(WaitedFor::SmallCount), "late by {late_ms} ms");
+        // A freeze puts the sweep's clocks back, to the first part of the wait for that host.
+        let wait = if late_ms < 400 { WaitedFor::SmallCount } else { WaitedFor::MissingHosts };
+        assert_eq!(answer.waited_for, Some(wait), "late by {late_ms} ms");
     }
 }
