@@ -18,7 +18,7 @@ use tallyproof_sketch::Proof;
 
 use self::lately::Lately;
 pub use self::{
-    account::{Account, Ending},
+    account::{Account, Roll},
     lessons::Lessons,
 };
 use super::{
@@ -294,18 +294,13 @@ impl FleetState {
         }
     }
 
-    /// Learns from a sweep that has stopped waiting for receipts.
+    /// Learns from a sweep that has stopped waiting for its relays.
     pub fn account(&mut self, now: Time, sweep: Account<'_>) {
         let (receipts, topology) = (sweep.receipts, &sweep.receipts.topology);
         let sweeps = if self.is_out_of_touch(sweep.started_at) { 0 } else { self.sweeps };
         self.sweeps = sweeps.saturating_add(1);
         self.swept_at = self.swept_at.max(Some(sweep.started_at));
-        self.unheard_stores = receipts.unheard_stores();
-        self.unheard_hosts = receipts.counts().unheard;
         self.was_dark = sweep.is_silent;
-        self.is_current = true;
-        self.form = receipts.form().unwrap_or(self.form);
-        self.back_on = sweep.back_on;
         if let Some(queue) = sweep.queue {
             self.limits.follow_queue(now, sweep.size, queue);
         }
@@ -322,30 +317,35 @@ impl FleetState {
                 (0..topology.parts.len()).map(|it| receipts.seats(it, Presence::Unheard)),
             );
         }
-        if self.own_sweep <= Some(sweep.started_at) {
-            self.own_sweep = Some(sweep.started_at);
-            self.runs.without_leave = receipts.without_leave().collect();
-            let silent = [Presence::Unheard, Presence::Away, Presence::SwitchedOff];
-            let silent = silent.into_iter().flat_map(|it| receipts.agents(it));
-            self.last_heard.update(sweep.unix_ms, topology.registry.version, silent);
-        }
     }
 
-    /// Takes hosts and stores whose receipts came late off the silent lists, unless a later sweep has
-    /// replaced those.
-    pub fn note_late_receipts(&mut self, sweep: Ending<'_>, bypassed: Vec<AgentId>) {
-        if sweep.had_many_slow_hosts {
-            self.wary_until = sweep.started_at + SLOW_FOR;
+    /// Learns who was heard, unless a later sweep has already said. The same sweep may say so again.
+    pub fn call_roll(&mut self, Roll { receipts, started_at, unix_ms }: Roll<'_>) {
+        self.is_current = true;
+        if self.own_sweep > Some(started_at) {
+            return;
+        }
+        self.own_sweep = Some(started_at);
+        self.unheard_stores = receipts.unheard_stores();
+        self.unheard_hosts = receipts.counts().unheard;
+        self.form = receipts.form().unwrap_or(self.form);
+        self.back_on = receipts.back_on().collect();
+        self.runs.without_leave = receipts.without_leave().collect();
+        let silent = [Presence::Unheard, Presence::Away, Presence::SwitchedOff];
+        let silent = silent.into_iter().flat_map(|it| receipts.agents(it));
+        self.last_heard.update(unix_ms, receipts.topology.registry.version, silent);
+    }
+
+    /// Learns from a sweep that is over, and so from the receipts that came late.
+    pub fn end_sweep(&mut self, roll: Roll<'_>, had_many_slow_hosts: bool, bypassed: Vec<AgentId>) {
+        if had_many_slow_hosts {
+            self.wary_until = roll.started_at + SLOW_FOR;
         }
         let earlier = std::mem::take(&mut self.last_heard.bypassed);
         let sweeps = |agent| (agent, earlier.get(&agent).map_or(1, |it| it.saturating_add(1)));
         self.last_heard.bypassed = bypassed.into_iter().map(sweeps).collect();
-        if self.own_sweep == Some(sweep.started_at) {
-            self.unheard_stores = sweep.receipts.unheard_stores();
-            self.runs.without_leave = sweep.receipts.without_leave().collect();
-            self.last_heard
-                .silent
-                .retain(|&agent, _| sweep.receipts.presence(agent) != Some(Presence::Heard));
+        if self.is_current && self.own_sweep == Some(roll.started_at) {
+            self.call_roll(roll);
         }
     }
 

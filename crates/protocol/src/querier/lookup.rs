@@ -8,7 +8,7 @@
 //! not. It teaches nothing of presence, blame or load.
 
 use std::{
-    collections::{BTreeMap, HashMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
     ops::Range,
     sync::Arc,
     time::Duration,
@@ -18,12 +18,11 @@ use tallyproof_registry::{AgentId, Bytes, StoreId};
 use tallyproof_sketch::{HostCounts, QueryMask, Serial, Tolerance, Witness};
 
 use super::{
-    Collected, Event, Late, Querier, Scope, Ticket, Timeline,
-    accusations::Accusations,
+    Collected, Late, Querier, Scope, Ticket, Timeline,
     paths::Paths,
     queue::Request,
     receipts::{Absences, Presence, Receipts},
-    sweep::{OpenQuery, OpenSweep},
+    sweep::{OpenQuery, OpenSweep, admit},
     topology::Place,
 };
 use crate::{
@@ -75,6 +74,8 @@ struct Lookup {
     signed: SignedSweep,
     query: OpenQuery,
     receipts: Receipts,
+    /// The hosts whose run has been looked at for [`Querier::take_strays`].
+    runs_noted: BTreeSet<AgentId>,
     /// Whether each host has sent a witness. Only its first is checked.
     has_testified: BTreeMap<AgentId, bool>,
     round_trip: Duration,
@@ -101,7 +102,7 @@ impl Querier {
             lately.count() + hosts.iter().filter(|&&it| store_of(it) == store).count() <= MAX_HOSTS
         };
         let should_answer = |&agent: &AgentId| {
-            self.has_heard_with_leave(agent) != Some(false)
+            self.has_heard_with_leave(agent) == Some(true)
                 && !self.fleet.runs.doubted.contains(&agent)
                 && self.paths.contact(agent).is_some()
                 && has_room(store_of(agent))
@@ -138,7 +139,8 @@ impl Querier {
             signed,
             query,
             receipts: Receipts::new(topology, &Absences::default())
-                .with_runs(Arc::clone(&self.fleet.runs.with_leave)),
+                .with_leave(self.fleet.runs.leave()),
+            runs_noted: BTreeSet::new(),
             round_trip,
             has_testified: hosts.into_iter().map(|it| (it, false)).collect(),
             ask_at: now,
@@ -157,8 +159,7 @@ impl Querier {
         let (is_short, in_time) =
             (sweep.receipts.may_lack_a_fifth(), sweep.spread + TUNING.long_patience);
         // What is merely late is hidden from no answer.
-        let is_waiting =
-            !sweep.awaited().is_empty() && !sweep.queries.iter().any(|it| it.is_answered);
+        let is_waiting = sweep.awaits_hosts(now) && !sweep.queries.iter().any(|it| it.is_answered);
         if is_short && (is_waiting || sweep.awake_for(now) < in_time) {
             return;
         }
@@ -204,29 +205,33 @@ impl Querier {
         let at = self.lookups.open.iter().position(|it| it.signed.id() == id)?;
         let lookup = &mut self.lookups.open[at];
         lookup.take(now, frame, reply)?;
+        let began = (lookup.query.request.asked_at, lookup.query.request.unix_ms);
+        self.fleet.runs.note_strays((&lookup.receipts, began.0), &mut lookup.runs_noted);
+        // What a run without leave means is for a sweep to find out.
+        if lookup.receipts.with_other_runs().next().is_some() {
+            lookup.join_at = lookup.join_at.map(|_| now);
+            return Some(());
+        }
         let (asked, sampled) = lookup.query.result(now, &lookup.receipts, true);
         if sampled.witnesses.len() < lookup.has_testified.len() {
             return Some(());
         }
 
         let Lookup { ticket, mut query, receipts, join_at, .. } = self.lookups.open.remove(at);
-        let (request, topology) = (query.request.clone(), Arc::clone(&receipts.topology));
+        let topology = Arc::clone(&receipts.topology);
         let heard = sampled.witnesses.len() as u32;
         let mut collected = Collected::new(asked, sampled, receipts.into(), self.earlier.clone());
         (collected.complete, collected.was_looked_up) = (true, true);
         collected.direct_path.heard = heard;
         collected.parts_not_awaited = (0..topology.parts.len()).collect();
-        let closed_ms = (now - request.asked_at).as_millis() as u64;
+        let closed_ms = (now - began.0).as_millis() as u64;
         collected.timeline =
-            Timeline { started_unix_ms: request.unix_ms, closed_ms, ..Timeline::default() };
-        (collected.proofs, collected.suspected_forgers, collected.suspected_relays) =
-            Accusations::new(&topology, &self.fleet, &[]).for_evidence(&topology.registry);
-        let (receipts, doubted) = (collected.receipts(), &self.fleet.runs.doubted);
-        self.earlier.remember_open(query.show(), Vec::new(), (receipts, request.unix_ms), doubted);
+            Timeline { started_unix_ms: began.1, closed_ms, ..Timeline::default() };
 
         let late = Late::of_nobody(collected.answer_id(), Arc::clone(&topology.registry));
         self.lookups.doubled.extend(join_at.is_none().then_some((ticket, false)));
-        self.events.extend([Event::Collected(ticket, collected.into()), Event::Late(late.into())]);
+        self.deliver((&mut query, began), collected, (&[], Vec::new()), false);
+        self.events.push_back(late.into());
         Some(())
     }
 }
@@ -234,6 +239,10 @@ impl Querier {
 impl Lookups {
     pub fn wake_at(&self) -> Option<Time> {
         self.open.iter().flat_map(|it| it.join_at.into_iter().chain([it.ask_at])).min()
+    }
+
+    pub fn receipts(&mut self) -> impl Iterator<Item = &mut Receipts> {
+        self.open.iter_mut().map(|it| &mut it.receipts)
     }
 
     /// Whether this is the first answer or refusal for a question. That ends its lookup.
@@ -279,7 +288,6 @@ impl Lookup {
         self.ask_at = now + pause.max(age / 2);
     }
 
-    /// It takes nothing from a run without leave. What that means is for a sweep to find out.
     fn take(&mut self, now: Time, frame: Frame<'_>, reply: &FromAgent) -> Option<()> {
         let (agent, topology) = (AgentId(frame.id), Arc::clone(&self.receipts.topology));
         let has_testified = self.has_testified.get_mut(&agent)?;
@@ -287,14 +295,10 @@ impl Lookup {
         let Place { part, seat } = topology.place(agent)?;
         match *reply {
             FromAgent::Receipt { receipt, .. } => {
-                let heard = self.receipts.seats(part as usize, Presence::Heard);
-                let has_leave = receipt.run.is_none_or(|it| it == self.receipts.run(agent));
-                (has_leave && !heard.contains(seat)).then_some(())?;
+                (self.receipts.presence(agent) != Some(Presence::Heard)).then_some(())?;
                 let receipt = Aggregate::single(seat, receipt);
                 let mut new = self.receipts.open(&self.signed, part as usize, &receipt)?;
-                self.query.vet(&mut new);
-                self.receipts.insert(&new);
-                self.query.take_receipts(&new);
+                admit(&mut new, &mut self.receipts, std::slice::from_mut(&mut self.query));
                 Some(())
             }
             FromAgent::Witness { seal, signature, .. } => {

@@ -43,7 +43,7 @@ use self::{
     paths::Paths,
     pings::Pings,
     queue::{Queue, Request},
-    sweep::OpenSweep,
+    sweep::{OpenQuery, OpenSweep},
     takeover::Takeover,
 };
 pub use self::{
@@ -446,6 +446,9 @@ impl Querier {
         if sweep.awaited().is_empty() && !std::mem::replace(&mut sweep.is_accounted, true) {
             self.fleet.account(now, sweep.account(&self.fleet));
         }
+        if !sweep.awaits_hosts(now) && !std::mem::replace(&mut sweep.has_called_roll, true) {
+            self.fleet.call_roll(sweep.roll());
+        }
         self.vouch(now, sweep);
         sweep.end_overtime(now);
         let mut given = 0;
@@ -472,7 +475,8 @@ impl Querier {
             changed_paths,
             pings,
         );
-        self.fleet.note_late_receipts(sweep.ending(), sweep.end_direct(now, &mut self.paths));
+        let bypassed = sweep.end_direct(now, &mut self.paths);
+        self.fleet.end_sweep(sweep.roll(), sweep.had_many_slow_hosts(), bypassed);
         let back_on = sweep.back_on();
         self.events
             .extend((!back_on.is_empty()).then_some(Event::BackOn(sweep.started_at, back_on)));
@@ -521,7 +525,6 @@ impl Querier {
         collected.obstacle = sweep::find_obstacle(sweep, &query.request.scope, &self.fleet);
         let is_refused = sweep.judge(now, index, is_spoiled, &mut self.fleet)
             && !matches!(collected.obstacle, Some(Obstacle::TopRelaysDown | Obstacle::RelaysDown));
-        let topology = &sweep.receipts.topology;
         if is_spoiled && !is_refused {
             self.fleet.trouble.note(now);
             self.count_poor_answer(now, sweep);
@@ -529,29 +532,35 @@ impl Querier {
             self.count_sound_answer();
         }
         self.fleet.droppers.clear(now, sweep.crossings(), &self.fleet.pings);
-        (collected.proofs, collected.suspected_forgers, collected.suspected_relays) =
-            Accusations::new(topology, &self.fleet, &sweep.reports.proofs)
-                .for_evidence(&topology.registry);
         if let Some(store) = slowest_store {
             *self.fleet.waited_for.entry(store).or_default() += 1;
         }
-        // No relay is then to blame for the witnesses that are missing.
-        let withheld = if is_refused { Vec::new() } else { withheld };
-        self.earlier.remember_open(
-            sweep.queries[index].show(),
-            withheld,
-            (&sweep.receipts, sweep.unix_ms),
-            &self.fleet.runs.doubted,
-        );
-        let query = &sweep.queries[index];
-        collected.complete &= !self.awaits_knocks(
-            (&sweep.receipts, sweep.started_at),
-            (&query.request.scope, query.matched),
-        );
-        if !is_refused && query.request.prompt.errand.is_none() {
+        if !is_refused && sweep.queries[index].request.prompt.errand.is_none() {
             sweep.listen(index, &collected.parts_not_awaited, self.fleet.pings.latest());
         }
-        let query = &sweep.queries[index];
+        // No relay is then to blame for the witnesses that are missing.
+        let withheld = if is_refused { Vec::new() } else { withheld };
+        let (began, found) =
+            ((sweep.started_at, sweep.unix_ms), (&*sweep.reports.proofs, withheld));
+        self.deliver((&mut sweep.queries[index], began), collected, found, is_refused);
+    }
+
+    /// Every answer leaves by this, be it a sweep's or a lookup's. So a check that all need goes here.
+    fn deliver(
+        &mut self,
+        (query, (started_at, unix_ms)): (&mut OpenQuery, (Time, u64)),
+        mut collected: Collected,
+        (proofs, withheld): (&[Proof], Vec<AgentId>),
+        is_refused: bool,
+    ) {
+        let topology = Arc::clone(&collected.receipts().topology);
+        (collected.proofs, collected.suspected_forgers, collected.suspected_relays) =
+            Accusations::new(&topology, &self.fleet, proofs).for_evidence(&topology.registry);
+        let (receipts, doubted) = (collected.receipts(), &self.fleet.runs.doubted);
+        self.earlier.remember_open(query.show(), withheld, (receipts, unix_ms), doubted);
+        let awaits_knocks =
+            self.awaits_knocks((receipts, started_at), (&query.request.scope, query.matched));
+        collected.complete &= !awaits_knocks;
         for (caller, &(ticket, asked_ms)) in query.callers().zip(&query.request.callers) {
             self.events.push_back(match is_refused {
                 true => Event::Refused(ticket),

@@ -20,8 +20,8 @@ use crate::{
     relay::{Budget, Contact},
     tuning::TUNING,
     wire::{
-        DIRECT, Kind, Knock, LinkKey, QueriersHash, Request, Seats, SignedSweep, Stamp, ToAgent,
-        knock_every, tunnel_owner,
+        DIRECT, Kind, Knock, LinkKey, PartId, QueriersHash, Request, Seats, SignedSweep, Stamp,
+        ToAgent, knock_every, tunnel_owner,
     },
 };
 
@@ -59,6 +59,8 @@ pub struct Paths {
     down: BTreeMap<AgentId, Option<Time>>,
     /// The hosts whose latest knock came by a tunnel.
     tunnelled: BTreeSet<AgentId>,
+    /// The hosts whose store has had no relay, and that none has brought since.
+    pub relayless: FxHashMap<PartId, Seats>,
     pub greetings: Greetings,
     first_knock_at: Option<Time>,
     /// See [`Querier::lose_paths`].
@@ -131,6 +133,7 @@ impl Paths {
             second_guesses,
             down,
             tunnelled: BTreeSet::new(),
+            relayless: FxHashMap::default(),
             greetings: Greetings::default(),
             first_knock_at: None,
             were_lost: false,

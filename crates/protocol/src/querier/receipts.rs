@@ -294,8 +294,8 @@ impl Receipts {
         (0..self.heard.len()).flat_map(of)
     }
 
-    pub fn with_runs(self, at_start: Arc<Vec<u32>>) -> Self {
-        Self { leave: Leave { at_start, ..self.leave }, ..self }
+    pub fn with_leave(self, leave: Leave) -> Self {
+        Self { leave, ..self }
     }
 
     /// Checks and decrypts an aggregate. See [`Opened::new`].
@@ -321,6 +321,7 @@ impl Receipts {
         self.other_runs.keys().copied().filter(|&it| !self.has_leave(it))
     }
 
+    /// Only for `sweep::admit`, which has the queries vet them.
     pub fn insert(&mut self, new: &Opened) {
         if !new.findings.is_empty() {
             Arc::make_mut(&mut self.findings[new.part]).add(&new.findings);

@@ -7,7 +7,10 @@ use std::{
 
 use tallyproof_registry::AgentId;
 
-use super::{Querier, receipts::Receipts};
+use super::{
+    Querier,
+    receipts::{Leave, Receipts},
+};
 use crate::Time;
 
 #[derive(Default)]
@@ -24,6 +27,12 @@ pub struct Runs {
 }
 
 impl Runs {
+    /// For a sweep or a lookup that begins now.
+    pub fn leave(&self) -> Leave {
+        let (at_start, of_backup) = (Arc::clone(&self.with_leave), self.of_backup.clone());
+        Leave { at_start, of_backup, ..Leave::default() }
+    }
+
     /// Takes a sweep's receipts, but for the hosts that have been looked at before.
     pub fn note_strays(
         &mut self,
@@ -47,8 +56,10 @@ impl Querier {
     /// from that run unless it names another, whose "no" then counts as a failure.
     pub fn set_runs(&mut self, with_leave: Arc<Vec<u32>>) {
         if !Arc::ptr_eq(&self.fleet.runs.with_leave, &with_leave) {
-            for sweep in self.sweeps.iter_mut().chain(&mut self.closed) {
-                Arc::make_mut(&mut sweep.receipts).leave.now = Arc::clone(&with_leave);
+            let sweeps = self.sweeps.iter_mut().chain(&mut self.closed);
+            let of_sweeps = sweeps.map(|it| Arc::make_mut(&mut it.receipts));
+            for receipts in of_sweeps.chain(self.lookups.receipts()) {
+                receipts.leave.now = Arc::clone(&with_leave);
             }
         }
         self.fleet.runs.with_leave = with_leave;

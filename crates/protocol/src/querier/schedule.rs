@@ -200,10 +200,8 @@ impl Querier {
         let own = self.sweeps.iter().filter(|it| it.takeovers() == 0);
         let behind = own.map(|it| serial.number - it.signed.sweep.serial.number);
         let behind = behind.max().unwrap_or(0).try_into().unwrap_or(u8::MAX);
-        let mut sweep =
+        let sweep =
             OpenSweep::new(now, (serial, behind, requests), topology, &self.fleet, &mut self.rng);
-
-        Arc::make_mut(&mut sweep.receipts).leave.of_backup = self.fleet.runs.of_backup.clone();
         self.sweeps.push(sweep);
         self.started_at = now;
         let open = Vec::from_iter(self.sweeps.iter_mut().filter(|it| !it.is_answered()));

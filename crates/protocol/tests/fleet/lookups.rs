@@ -5,7 +5,7 @@ use tallyproof_sketch::{Answer, Status};
 
 use crate::{
     direct::{cut_off, is_direct, open_quickly},
-    world::{World, assert_exactly, ms},
+    world::{World, assert_exactly, key, ms},
 };
 
 const HOSTS: usize = 600;
@@ -166,4 +166,47 @@ fn a_fifth_that_is_late_but_in_time_for_its_answer_stops_no_lookups() {
     world.heal();
     assert_exactly(&world.ask("n < 0"), 0);
     assert!(was_looked_up(&world.ask("host == 'h19' && n > 0")));
+}
+
+#[test]
+fn a_run_without_leave_that_answers_only_a_lookup_is_reported() {
+    let mut world = fleet();
+    world.wait(1);
+    world.loss = 0.0;
+    let mut runs = vec![0; HOSTS];
+    runs[7] = 99;
+    world.querier.set_runs(runs.into());
+    let sweeps = world.sweeps.len();
+    world.submit("host == 'h7' && n == 8").unwrap();
+    let mut strays = world.querier.take_strays();
+    while strays.is_empty() && world.sweeps.len() == sweeps {
+        world.tick();
+        strays = world.querier.take_strays();
+    }
+    assert_eq!(Vec::from_iter(strays.into_keys()), [(AgentId(7), 0)]);
+}
+
+#[test]
+fn a_host_that_no_sweep_has_asked_is_not_looked_up() {
+    let mut world = fleet();
+    world.loss = 0.0;
+    let (store, key) = (world.registry.agents[0].store, key(world.agent_port(HOSTS)).public());
+    let (before, mut registry) = (world.querier.topology(), (*world.registry).clone());
+    registry.version += 1;
+    let new = registry.add_agent(format!("h{HOSTS}"), "west".into(), store, key);
+    world.registry = registry.into();
+    world.amend(&[]);
+    while !world.querier.direct_path(world.now, new).is_open() {
+        world.tick();
+    }
+    // As if it had enrolled and knocked just after this sweep.
+    let after = world.querier.topology();
+    world.querier.set_topology(before);
+    assert_exactly(&world.ask("n < 0"), 0);
+    world.querier.set_topology(after);
+    let sweeps = world.sweeps.len();
+    assert_exactly(&world.ask("host == 'h7' && n < 0"), 0);
+    assert_eq!(world.sweeps.len(), sweeps, "the last sweep no longer vouches");
+    assert_exactly(&world.ask(&format!("host == 'h{HOSTS}' && n < 0")), 0);
+    assert_eq!(world.sweeps.len(), sweeps + 1);
 }

@@ -1,12 +1,12 @@
 //! Hosts that no relay is meant to bring: those on tunnels, and those of a fleet with no relay.
 
-use tallyproof_protocol::PathState;
+use tallyproof_protocol::{PathState, Topology, wire::Form};
 use tallyproof_registry::AgentId;
 use tallyproof_sketch::Status;
 
 use crate::{
     direct::{cut_off, fleet, hide},
-    world::{World, assert_exactly},
+    world::{World, assert_exactly, key, ms},
 };
 
 /// The first `stores` of the 60 lose their relays, and their knocks come by tunnels.
@@ -83,4 +83,86 @@ fn relays_cannot_make_a_host_that_a_querier_answers_want_a_tunnel() {
     world.drop_if(|_| true);
     world.wait(240);
     assert!(world.agents.iter().all(|it| it.is_without_udp()));
+}
+
+/// 120 hosts in 12 stores, over links that lose nothing.
+fn with_no_relay() -> World {
+    let mut world = World::new(120, 0, 3, 5);
+    world.loss = 0.0;
+    world.open_direct_paths();
+    world
+}
+
+#[test]
+fn a_busy_fleet_with_no_relay_is_never_shown_as_silent_but_for_its_dead_host() {
+    let mut world = with_no_relay();
+    world.unplug(|n| n == 7);
+    world.ask("n < 0");
+    for question in ["n < 0", "store == 's1' && n < 0"].repeat(5) {
+        world.submit(question).unwrap();
+        for _ in 0..100 {
+            world.pass(ms(10));
+            let (health, last) = (world.querier.health(), world.querier.last_heard());
+            assert_eq!(Vec::from_iter(last.silent.keys()), [&AgentId(7)]);
+            assert_eq!((health.unheard_hosts, health.unheard_stores), (1, vec![]));
+        }
+    }
+}
+
+#[test]
+fn a_host_on_a_slow_path_with_no_relay_is_never_shown_as_silent() {
+    for is_tunnelled in [true, false] {
+        let mut world = with_tunnels(usize::from(is_tunnelled), 6);
+        let slow = world.agent_port(0);
+        world.loss = 0.0;
+        hide(&mut world, |n| n == 0);
+        world.hold_back(move |port| port == slow, if is_tunnelled { 600 } else { 250 });
+        for _ in 0..5 {
+            let ticket = world.submit("n == 0").unwrap();
+            let answer = world.answer(ticket, |world| {
+                assert_eq!(world.querier.has_heard_with_leave(AgentId(0)), Some(true));
+            });
+            assert_exactly(&answer, 1);
+        }
+    }
+}
+
+#[test]
+fn a_fleet_with_no_relay_pages_its_sweeps_and_looks_hosts_up() {
+    let mut world = with_no_relay();
+    (0..2).for_each(|_| assert_exactly(&world.ask("n < 0"), 0));
+    assert_eq!(world.querier.capacity().form, Form::Paged);
+    let answer = world.ask("host == 'h7' && n == 7");
+    assert_exactly(&answer, 1);
+    assert_eq!((answer.witnesses, answer.not_asked), (1, 119));
+}
+
+#[test]
+fn a_host_with_no_relay_is_found_to_be_running_in_spite_of_its_notice() {
+    let mut world = with_no_relay();
+    world.switch_off([7].into_iter());
+    world.ask("n < 0");
+    world.wait(3);
+    assert!(world.back_on.contains(&AgentId(7)));
+    assert_exactly(&world.ask("n == 7"), 1);
+}
+
+#[test]
+fn hosts_are_asked_with_no_relay_until_their_first_relays_bring_them() {
+    let mut world = World::new(1200, 3, 3, 7);
+    world.loss = 0.0;
+    world.open_direct_paths();
+    let mut bare = (*world.registry).clone();
+    bare.stores.iter_mut().for_each(|it| it.relays.clear());
+    world.querier.set_topology(Topology::new(&key(0), bare.into(), None).into());
+    hide(&mut world, |_| true);
+    assert_exactly(&world.ask("n < 100"), 100);
+
+    world.querier.set_topology(Topology::new(&key(0), world.registry.clone(), None).into());
+    (0..3).for_each(|_| assert_exactly(&world.ask("n < 100"), 100));
+    world.heal();
+    assert_exactly(&world.ask("n < 100"), 100);
+    world.wait(7);
+    hide(&mut world, |_| true);
+    assert_eq!(world.ask("n < 100").status, Status::Suspect);
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tallyproof_registry::{AgentId, RelayId};
+use tallyproof_registry::RelayId;
 
 use crate::{
     Time,
@@ -10,11 +10,10 @@ use crate::{
     wire::PartId,
 };
 
-/// As of when it stopped waiting for receipts.
+/// How the relays did, as of when it stopped waiting for them.
 pub struct Account<'a> {
     pub receipts: &'a Receipts,
     pub started_at: Time,
-    pub unix_ms: u64,
     pub size: Size,
     /// Whether it heard nobody, though some hosts may well be running.
     pub is_silent: bool,
@@ -22,16 +21,14 @@ pub struct Account<'a> {
     pub is_stuck: bool,
     /// The queue that its later flows met.
     pub queue: Option<Duration>,
-    /// The hosts that were heard although they had given notice of being off.
-    pub back_on: Vec<AgentId>,
     pub better_primaries: Vec<(PartId, RelayId)>,
     /// The parts that should have been running, and brought nothing.
     pub lost_parts: Vec<PartId>,
 }
 
-/// As of its end.
-pub struct Ending<'a> {
+/// Who was heard, once every host has had its time on every path.
+pub struct Roll<'a> {
     pub receipts: &'a Receipts,
     pub started_at: Time,
-    pub had_many_slow_hosts: bool,
+    pub unix_ms: u64,
 }

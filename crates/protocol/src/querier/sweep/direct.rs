@@ -8,7 +8,11 @@ mod inherited;
 mod second_runs;
 mod unrelayed;
 
-use std::{collections::HashSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use rand::{Rng, seq::SliceRandom};
 use tallyproof_registry::AgentId;
@@ -16,7 +20,7 @@ use tallyproof_sketch::{DirectPath, Sketch, Witness};
 
 use super::{
     Flow, OpenQuery, OpenSweep, Presence, Receipts, TRIES, by_part::ByPart, canaries::Canaries,
-    replies::TEACHES_FOR,
+    intake::Way, replies::TEACHES_FOR,
 };
 use crate::{
     Outbox, Time,
@@ -58,8 +62,9 @@ pub struct Direct {
     waits: Vec<Wait>,
     /// How many hosts of each part the bound has left unasked.
     left_out: Vec<(usize, usize)>,
-    /// The parts that have [`unrelayed`] hosts, once those have been chosen.
-    unrelayed: Option<Vec<usize>>,
+    /// The parts that have [`unrelayed`] hosts, once those have been chosen, each with those of them that a
+    /// relay has brought all the same.
+    unrelayed: Option<BTreeMap<usize, Seats>>,
     pub second_runs: second_runs::SecondRuns,
     canaries: Canaries,
     /// The hosts that are down and have yet to be called a second time, and when that is due. `None`
@@ -139,6 +144,16 @@ impl Direct {
     pub fn holds_up(&self, now: Time, query: &OpenQuery) -> bool {
         let is_open = |it: &Wait| now < it.tried_at.max(it.until.min(query.last_moment));
         self.waits.iter().any(|it| is_open(it) && query.waits_for(it.part))
+    }
+
+    /// Whether some missing host has yet to have its time here, be it of use to an answer or not.
+    pub fn awaits_hosts(&self, now: Time) -> bool {
+        self.waits.iter().any(|it| now < it.tried_at.max(it.until))
+    }
+
+    /// Zero if the part has not been asked here.
+    pub fn round_trip(&self, part: usize) -> Duration {
+        self.asked.get(part).map_or(Duration::ZERO, |it| it.round_trip)
     }
 
     /// Goes on as if this time, in which the querier was frozen and asked nobody, had not passed.
@@ -261,28 +276,26 @@ impl OpenSweep {
         rng: &mut impl Rng,
         out: &mut Outbox,
     ) {
-        if self.is_answered() || !self.agenda.is_review {
+        if !self.agenda.is_review {
             return;
         }
-        self.call_those_down(now, paths, out);
-        self.ask_unrelayed(now, paths);
-        self.choose_hosts(now, paths, rng, out);
-        self.choose_witnesses(now, paths);
+        // Relays go on asking their hosts once every query is answered, and so must this path its own.
+        let is_answered = self.is_answered();
+        if is_answered {
+            self.direct.waits.clear();
+        } else {
+            self.call_those_down(now, paths, out);
+            self.ask_unrelayed(now, paths, out);
+            self.choose_hosts(now, paths, rng, out);
+            self.choose_witnesses(now, paths);
+            self.ask_canaries(now, paths, rng, out);
+        }
         let (receipts, topology) = (&*self.receipts, &*self.receipts.topology);
-        let Direct { canaries, asked, waits, .. } = &mut self.direct;
-        let round_trip = |part| round_trip((part, &self.flows[part]), topology, paths);
-        let lacking = asked.iter().filter(|it| !it.1.receipts.seats.is_empty());
-        let is_far =
-            |it: usize| self.flows[it].outlook.trip > self.median_trip + TUNING.short_patience;
-        canaries.want(lacking.map(|it| it.0), (receipts, is_far), paths);
-        let sweep = (&self.signed, receipts, &self.flows[..]);
-        let owed = canaries.send(now, sweep, (paths, round_trip), rng, out);
-        waits.extend(owed.into_iter().map(|(part, until)| Wait {
-            part,
-            tried_at: Time::default(),
-            until,
-        }));
+        let Direct { asked, waits, .. } = &mut self.direct;
         for (part, asked) in asked.iter_mut() {
+            if is_answered && (receipts.unrelayed[part].is_empty() || asked.waits_until() <= now) {
+                continue;
+            }
             let id = topology.parts[part].id;
             let method = match asked.method {
                 Method::OverLan if !asked.has_collectors => Method::Folded,
@@ -296,7 +309,7 @@ impl OpenSweep {
             let testimony = &self.flows[part].testimony;
             let owing = testimony.seats() & asked.witnesses.seats;
             let asks_receipts = !expected.is_empty() && asked.receipts.is_due(now);
-            let asks_witnesses = !owing.is_empty() && asked.witnesses.is_due(now);
+            let asks_witnesses = !is_answered && !owing.is_empty() && asked.witnesses.is_due(now);
             if !asks_receipts && !asks_witnesses {
                 continue;
             }
@@ -326,6 +339,23 @@ impl OpenSweep {
                 );
             }
         }
+    }
+
+    fn ask_canaries(&mut self, now: Time, paths: &Paths, rng: &mut impl Rng, out: &mut Outbox) {
+        let (receipts, topology) = (&*self.receipts, &*self.receipts.topology);
+        let Direct { canaries, asked, waits, .. } = &mut self.direct;
+        let round_trip = |part| round_trip((part, &self.flows[part]), topology, paths);
+        let lacking = asked.iter().filter(|it| !it.1.receipts.seats.is_empty());
+        let is_far =
+            |it: usize| self.flows[it].outlook.trip > self.median_trip + TUNING.short_patience;
+        canaries.want(lacking.map(|it| it.0), (receipts, is_far), paths);
+        let sweep = (&self.signed, receipts, &self.flows[..]);
+        let owed = canaries.send(now, sweep, (paths, round_trip), rng, out);
+        waits.extend(owed.into_iter().map(|(part, until)| Wait {
+            part,
+            tried_at: Time::default(),
+            until,
+        }));
     }
 
     /// No answer waits for these, and one call in 60 is lost at 20% loss. So each gets two.
@@ -537,7 +567,8 @@ impl OpenSweep {
             }
             // It was only called. Its later replies would come in fewer copies, so this one must count.
             FromAgent::Receipt { receipt, .. } if !was_asked => {
-                (self.receipts.presence(agent) == Some(Presence::Unheard)).then_some(())?;
+                let is_unheard = self.receipts.presence(agent) == Some(Presence::Unheard);
+                (is_unheard || self.receipts.unrelayed[part].contains(seat)).then_some(())?;
                 self.direct.part((part, &self.flows[part]), &topology, paths);
                 self.take_direct_receipts(now, part, &Aggregate::single(seat, receipt), fleet)?;
                 self.direct.asked.get_mut(part)?.receipts.seats.insert(seat);
@@ -573,7 +604,6 @@ impl OpenSweep {
         }
     }
 
-    /// The part's flow is not told, and so goes on finding out whether its relays bring these hosts.
     /// An aggregate also has all that its collector has gathered for any relay.
     fn take_direct_receipts(
         &mut self,
@@ -590,35 +620,35 @@ impl OpenSweep {
             asked.note_running(now, aggregate.seats() - heard);
             return None;
         };
-        if (asked.receipts.seats - heard).len() > TUNING.few_hosts {
+        self.take_receipts(now, &mut new, Way::Direct, fleet);
+        Some(())
+    }
+
+    /// Learns from the hosts that this path has brought.
+    pub(super) fn hear_directly(
+        &mut self,
+        now: Time,
+        (part, seats): (usize, Seats),
+        fleet: &mut FleetState,
+    ) {
+        let Some(asked) = self.direct.asked.get_mut(part) else { return };
+        if (asked.receipts.seats - self.receipts.seats(part, Presence::Heard)).len()
+            > TUNING.few_hosts
+        {
             asked.heard_at = asked.heard_at.max(now);
         }
         // As for a receipt that a relay brings, or relays could keep a slow host from ever being awaited.
         if now - self.started_at < TEACHES_FOR {
             let topology = &self.receipts.topology;
-            topology.agents(part, new.seats).for_each(|it| fleet.expect(now, topology, it));
+            topology.agents(part, seats).for_each(|it| fleet.expect(now, topology, it));
             let flow = &mut self.flows[part];
             if asked.tried_at().max(flow.late_at(TUNING.short_patience)) < now {
-                flow.allow_for_slow_witnesses(now, new.seats);
+                flow.allow_for_slow_witnesses(now, seats);
                 if !flow.is_covered(now, fleet.patience(now)) {
-                    fleet.note_slow(
-                        now,
-                        topology.parts[part].id,
-                        new.seats,
-                        flow.is_very_late(now),
-                    );
+                    fleet.note_slow(now, topology.parts[part].id, seats, flow.is_very_late(now));
                 }
             }
         }
-        self.queries.iter_mut().for_each(|query| query.vet(&mut new));
-        let receipts = Arc::make_mut(&mut self.receipts);
-        receipts.insert(&new);
-        let unrelayed = new.seats & receipts.unrelayed[part];
-        receipts.bypassed[part] |= new.seats - unrelayed;
-        self.flows[part].absent -= unrelayed;
-        self.heard += unrelayed.len();
-        self.queries.iter_mut().filter(|it| !it.is_answered).for_each(|it| it.take_receipts(&new));
-        Some(())
     }
 
     /// For the query's evidence.
@@ -654,6 +684,10 @@ impl OpenSweep {
     /// Tells the paths who was down. Returns the hosts that only this path has brought.
     pub fn end_direct(&self, now: Time, paths: &mut Paths) -> Vec<AgentId> {
         let (receipts, topology) = (&self.receipts, &self.receipts.topology);
+        for (&part, &relayed) in self.direct.unrelayed.iter().flatten() {
+            paths.relayless.entry(topology.parts[part].id).and_modify(|it| *it -= relayed);
+        }
+        paths.relayless.retain(|_, it| !it.is_empty());
         for (part, asked) in self.direct.asked.iter() {
             let is_blocked = self.direct.canaries.were_lost(topology.parts[part].id.store);
             for agent in topology.agents(part, asked.receipts.seats) {

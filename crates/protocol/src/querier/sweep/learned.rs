@@ -8,7 +8,7 @@ use super::{Flow, OpenSweep, survey::ROUTES_TO_RELAY};
 use crate::{
     querier::{
         blame::Crossings,
-        fleet_state::{Account, Ending, FleetState},
+        fleet_state::{Account, FleetState, Roll},
         runs::Runs,
     },
     wire::PartId,
@@ -22,22 +22,19 @@ impl OpenSweep {
         Account {
             receipts: &self.receipts,
             started_at: self.started_at,
-            unix_ms: self.unix_ms,
             size: self.size(),
             is_silent: self.is_silent(),
             is_stuck: self.is_crowded(fleet) && self.lacks_most(),
             queue: self
                 .queue()
                 .filter(|_| self.signed.pages_needed() <= 1 && self.queries.len() <= PACED_QUERIES),
-            back_on: self.back_on(),
             better_primaries: self.better_primaries().collect(),
             lost_parts: self.lost_parts().collect(),
         }
     }
 
-    pub fn ending(&self) -> Ending<'_> {
-        let (receipts, started_at) = (&*self.receipts, self.started_at);
-        Ending { receipts, started_at, had_many_slow_hosts: self.had_many_slow_hosts() }
+    pub fn roll(&self) -> Roll<'_> {
+        Roll { receipts: &self.receipts, started_at: self.started_at, unix_ms: self.unix_ms }
     }
 
     pub fn crossings(&self) -> Crossings<'_> {

@@ -15,6 +15,7 @@ mod flow;
 mod flows;
 mod groups;
 mod hiding;
+mod intake;
 mod lag;
 mod learned;
 mod listening;
@@ -65,7 +66,9 @@ use self::{
     texts::Texts,
     timeline::Milestones,
 };
-pub use self::{load::Busy, obstacle::find_obstacle, query::OpenQuery, resuming::Tried};
+pub use self::{
+    intake::admit, load::Busy, obstacle::find_obstacle, query::OpenQuery, resuming::Tried,
+};
 use super::{
     Topology,
     fleet_state::FleetState,
@@ -151,8 +154,9 @@ pub struct OpenSweep {
     tick_at: Time,
     /// The open queries that wait for no more receipts.
     pressing: QueryMask,
-    /// Whether the fleet's state has been told who was heard.
+    /// Whether the fleet's state has been told how the relays did, and whether it has been told who was heard.
     pub is_accounted: bool,
+    pub has_called_roll: bool,
     /// The most queries that have been open at once while this sweep had any, its own included.
     pub company: usize,
     /// Whether any of its answers has lacked too much to be verified.
@@ -232,8 +236,8 @@ impl OpenSweep {
             query
         };
         let queries = requests.into_iter().enumerate().map(open).collect();
-        let receipts = Receipts::new(Arc::clone(&topology), &fleet.absences)
-            .with_runs(Arc::clone(&fleet.runs.with_leave));
+        let receipts =
+            Receipts::new(Arc::clone(&topology), &fleet.absences).with_leave(fleet.runs.leave());
         let spread = fleet.limits.spread(topology.hosts.len(), signed.sweep.queries());
         // A sweep that starts late makes that up, so that its last flow has the time that it needs.
         let spread =
@@ -283,6 +287,7 @@ impl OpenSweep {
             tick_at: now,
             pressing: QueryMask::default(),
             is_accounted: false,
+            has_called_roll: false,
             company: 0,
             is_spoiled: false,
             was_too_late: false,
@@ -496,7 +501,12 @@ impl OpenSweep {
         unanswered.map(|it| it.request.deadline).fold(self.tick_at, Time::min)
     }
 
-    /// The parts whose receipts are still worth waiting for.
+    /// Whether some host has yet to have its time, on any path.
+    pub fn awaits_hosts(&self, now: Time) -> bool {
+        !self.awaited.is_empty() || self.direct.awaits_hosts(now)
+    }
+
+    /// The parts whose relays are still worth waiting for.
     pub fn awaited(&self) -> &[usize] {
         &self.awaited
     }
@@ -517,7 +527,7 @@ impl OpenSweep {
     pub fn is_over(&self, now: Time) -> bool {
         let is_listening =
             self.heard == 0 || now - self.started_at < self.spread + TUNING.long_patience;
-        let is_idle = self.agenda.is_empty() && self.awaited.is_empty() && !is_listening;
+        let is_idle = self.agenda.is_empty() && !self.awaits_hosts(now) && !is_listening;
         self.is_answered()
             && self.arrivals.is_idle()
             && (is_idle || now - self.started_at >= TUNING.sweep_lifetime)

@@ -5,7 +5,12 @@ use std::{sync::Arc, time::Duration};
 
 use tallyproof_registry::RelayId;
 
-use super::{Flow, OpenSweep, Opened, Presence, TICK, flow::Phase, opening::Arrival};
+use super::{
+    Flow, OpenSweep, Opened, Presence, TICK,
+    flow::Phase,
+    intake::{Way, admit},
+    opening::Arrival,
+};
 use crate::{
     Time,
     querier::{Cores, fleet_state::FleetState},
@@ -30,6 +35,7 @@ impl OpenSweep {
                     let Some(part) = topology.part_index(part) else { continue };
                     let is_ordered = self.flows[part].phase != Phase::Unasked;
                     if is_ordered && topology.routes(part).contains(&route) {
+                        self.note_relayed(part, aggregate.seats);
                         self.look_for_second_runs(part, &route, &aggregate);
                         let arrival = Arrival { at, route, readings, aggregate };
                         self.arrivals.push(part, arrival);
@@ -67,12 +73,12 @@ impl OpenSweep {
         replies.retain(|reply| matches!(reply.content, Content::Receipts { .. }));
         self.take(at, top, replies);
         let of = (&*self.receipts, &self.signed, &Vec::new as _);
-        for (arrival, new) in self.arrivals.open(at, &mut self.flows, of, &Cores::default()) {
+        for (arrival, mut new) in self.arrivals.open(at, &mut self.flows, of, &Cores::default()) {
             self.note_lag(at, &new, fleet);
             if at - self.started_at < TEACHES_FOR || self.is_lagging() {
-                self.hear(&arrival, &new, fleet);
+                self.take_receipts(at, &mut new, Way::Relayed(&arrival), fleet);
             } else {
-                Arc::make_mut(&mut self.receipts).insert(&new);
+                admit(&mut new, Arc::make_mut(&mut self.receipts), &mut self.queries);
             }
         }
     }
@@ -86,48 +92,26 @@ impl OpenSweep {
             self.arrivals.hand_over(last_tick, &self.flows, of, cores);
         }
         let mut opened = self.arrivals.open(now, &mut self.flows, of, cores);
-        for (_, new) in &mut opened {
-            self.queries.iter_mut().for_each(|query| query.vet(new));
-        }
-        for (arrival, new) in &opened {
-            self.note_lag(arrival.at, new, fleet);
-            self.hear(arrival, new, fleet);
-        }
-
         for query in self.queries.iter_mut().filter(|it| !it.is_answered) {
             query.low_ranks.advance(query.sketch.key, &self.receipts.topology, cores);
         }
-        for (_, new) in &opened {
-            let open = self.queries.iter_mut().filter(|it| !it.is_answered);
-            open.for_each(|query| query.take_receipts(new));
+        for (arrival, new) in &mut opened {
+            self.note_lag(arrival.at, new, fleet);
+            self.take_receipts(arrival.at, new, Way::Relayed(arrival), fleet);
         }
         cores.discard(opened);
 
-        let topology = &*self.receipts.topology;
+        let topology = Arc::clone(&self.receipts.topology);
         for (at, query, witness) in
             self.direct_witnesses.check(&mut self.queries, &topology.registry, cores)
         {
-            if self.queries[query].insert(at, witness, topology).is_some()
-                && let Some(place) = topology.place(witness.agent)
-            {
-                self.flows[place.part as usize].testimony.strike_off(place.seat, query);
+            if let Some(requested_at) = self.queries[query].insert(at, witness, &topology) {
+                self.take_witness(now, (query, witness.agent, requested_at), Way::Direct, fleet);
             }
         }
-
         let witnesses = self.reports.check(now, &mut self.queries, &self.receipts, cores);
         for (query, (agent, requested_at)) in witnesses {
-            if let Some(place) = self.receipts.topology.place(agent) {
-                let flow = &mut self.flows[place.part as usize];
-                fleet.limits.window.take_witness();
-                flow.testimony.take(now, place.seat, query);
-                let lateness = now - (requested_at + flow.outlook.trip);
-                if self.queries[query].has_drawn(self.receipts.verdict(agent, query))
-                    && !self.is_cut_short
-                {
-                    self.lag.take_witness(now, lateness);
-                    self.note_lateness(now, place.part as usize, lateness, fleet);
-                }
-            }
+            self.take_witness(now, (query, agent, requested_at), Way::Relayed(()), fleet);
         }
     }
 
@@ -144,23 +128,31 @@ impl OpenSweep {
         }
     }
 
-    fn note_lateness(&self, at: Time, part: usize, lateness: Duration, fleet: &mut FleetState) {
+    pub(super) fn note_lateness(
+        &self,
+        at: Time,
+        part: usize,
+        lateness: Duration,
+        fleet: &mut FleetState,
+    ) {
         if lateness >= TUNING.wary_patience {
             fleet.note_late(at, self.receipts.topology.parts[part].id);
             self.report_lag(at, fleet);
         }
     }
 
-    fn hear(&mut self, arrival: &Arrival, new: &Opened, fleet: &mut FleetState) {
+    /// Learns from the hosts that a relay has brought.
+    pub(super) fn hear(
+        &mut self,
+        arrival: &Arrival,
+        (part, seats): (usize, Seats),
+        fleet: &mut FleetState,
+    ) {
         let is_lagging = self.is_lagging();
-        let (at, part, flow) = (arrival.at, new.part, &mut self.flows[new.part]);
-        let seats = new.seats | (arrival.aggregate.seats & self.receipts.bypassed[part]);
+        let (at, flow) = (arrival.at, &mut self.flows[part]);
         let back = seats & self.receipts.seats(part, Presence::Away);
         let back = self.receipts.topology.agents(part, back);
         fleet.absences.returned.extend(back.map(|it| (it, arrival.at)));
-        let receipts = Arc::make_mut(&mut self.receipts);
-        receipts.insert(new);
-        receipts.bypassed[part] -= seats;
         // A top relay can write any route on a reply, so no relay gets credit for hosts that it was not asked for.
         let contested = match flow.carriers.is_primary(&arrival.route) {
             true if !flow.is_contested(at) => Seats::default(),
@@ -193,7 +185,6 @@ impl OpenSweep {
             learned.trips.add(at, self.signed.sweep.serial.number, sample);
             learned.readings = arrival.readings;
         }
-        self.heard += seats.len();
         self.short.push(part);
         self.agenda.note_news(part);
         // A store's parts share its link and its relays' budgets, so the others may be just behind.

@@ -139,7 +139,6 @@ impl Querier {
             opening.queries.iter().map(|it| it.rank_key),
         );
         sweep.rewind(now, resumer, keys, &opening.starts_ms, gap);
-        Arc::make_mut(&mut sweep.receipts).leave.of_backup = self.fleet.runs.of_backup.clone();
         let at = self.sweeps.partition_point(|it| it.started_at <= started_at);
         self.sweeps.insert(at, sweep);
         replies.sort_by_key(|it| it.0);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tallyproof_registry::AgentId;
 use tallyproof_sketch::Witness;
 
-use super::{Chore, OpenSweep, Presence, link};
+use super::{Chore, OpenSweep, Presence, Way, link};
 use crate::{
     Time,
     querier::{fleet_state::FleetState, paths::Paths, topology::Place},
@@ -38,10 +38,12 @@ impl OpenSweep {
             FromAgent::Receipt { receipt, .. } => &Aggregate::single(seat, receipt),
             FromAgent::Collected { ref receipts, .. } => receipts,
             FromAgent::Witness { query, seal, signature, .. } => {
-                let (query, witness) =
-                    (self.queries.get_mut(usize::from(query))?, Witness { agent, seal, signature });
+                let (index, witness) = (usize::from(query), Witness { agent, seal, signature });
+                let query = self.queries.get_mut(index)?;
                 let witness = witness.check(&query.digest, &topology.registry.agent_key(agent)?)?;
-                return query.insert(now, witness, &topology).map(drop);
+                let requested_at = query.insert(now, witness, &topology)?;
+                self.take_witness(now, (index, agent, requested_at), Way::Direct, fleet);
+                return Some(());
             }
             _ => return None,
         };
