@@ -206,6 +206,7 @@ pub const ENROLMENT: Target = Target {
                 latest_notice: None,
                 latest_turn: <_>::default(),
                 wants_notice: false,
+                querier_urls: vec![Some("https://q1:7441".into()), None],
                 period_s: 900,
                 recorded: true,
                 again_in_s: Some(600),

@@ -12,6 +12,4 @@
 
 **Test.** `a_restarted_querier_reaches_a_hidden_host_if_its_own_address_or_the_leaders_is_right` in `crates/protocol/tests/fleet/direct_faults.rs`.
 
-**Cost.** After a querier restarts, a host that was already dead brings that warning until it is listed as away.
-
-**Expected failure.** `a_host_that_died_before_the_querier_started_is_no_sign_that_the_path_is_down`.
+**Cost.** After a querier restarted, a host that was already dead brought that warning until it was listed as away. That was [mended later](r4-every-answer-doubted-the-direct-path.md).

@@ -122,8 +122,10 @@ pub fn first_config(
     })
 }
 
-/// Of the same family as the host's relays, if they are known.
+/// Of the same family as the host's relays, or else its queriers, if they are known.
 pub fn listen_address(identity: Option<&Identity>) -> SocketAddr {
-    let relay = identity.and_then(|it| it.credentials.store_config.relays.first());
-    any_address(relay.is_some_and(|relay| relay.address.is_ipv6()), 0)
+    let config = identity.map(|it| &it.credentials.store_config);
+    let relay = config.and_then(|it| Some(it.relays.first()?.address));
+    let peer = relay.or_else(|| config?.direct.first().copied());
+    any_address(peer.is_some_and(|it| it.is_ipv6()), 0)
 }

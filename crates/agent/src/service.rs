@@ -113,6 +113,7 @@ fn answer_as(
         Agent::new(key.clone(), credentials.clone(), no_facts, cache, rand::random(), now);
     agent.begin_run(now, notices.run());
     agent.set_former_links(former_links);
+    agent.allow_tunnels();
     let caller = updater.caller().clone();
     let is_clone = |sign, agent| {
         Ok(Ended::IsClone(Found { sign, agent, caller, notices: notices.clone() }.into()))
@@ -187,7 +188,7 @@ fn answer_as(
         notices.follow(now, &mut agent);
         updater.save_if_retired(agent.retire_keys(now));
         driver.link().udp.update(&mut agent, updater.credentials(), now);
-        driver.link().update_tunnels(now, &mut agent, updater.caller());
+        driver.link().update_tunnels(now, &mut agent, updater.fleet());
         let download_at = content.due(now, &agent);
         let node = Guarded { agent: &mut agent, refresh, gate: &mut gate, backlog: &mut backlog };
         let due = [Some(updater.due()), download_at, findings.due(), why.due(), hunts.due(now)]

@@ -25,6 +25,7 @@ use crate::identity;
 use crate::key_fetch::KeyFetch;
 use crate::missed::Missed;
 use crate::notices::Notices;
+use crate::tunnels::Fleet;
 
 /// On a lossy link a relay may take a few tries to answer. After this long without a link, the
 /// agent checks in, in case its relays have been replaced.
@@ -53,6 +54,8 @@ pub struct StoreConfigUpdater {
     is_stranded: bool,
     /// How many hosts the fleet had at the last check-in.
     registered: u32,
+    /// See [`CheckIn::querier_urls`].
+    querier_urls: Vec<Option<String>>,
     keys: KeyFetch,
     missed: Missed,
 }
@@ -96,6 +99,7 @@ impl StoreConfigUpdater {
             unlinked_since: None,
             is_stranded: false,
             registered: 0,
+            querier_urls: Vec::new(),
             keys: KeyFetch::new(Instant::now()),
             missed: Missed::new(),
         }
@@ -108,6 +112,11 @@ impl StoreConfigUpdater {
     /// How to reach the queriers as this agent.
     pub fn caller(&self) -> &Caller {
         &self.fetcher.caller
+    }
+
+    /// What tunnels go by.
+    pub fn fleet(&self) -> Fleet<'_> {
+        Fleet { caller: self.caller(), urls: &self.querier_urls, hosts: self.registered }
     }
 
     pub fn due(&self) -> Instant {
@@ -139,7 +148,7 @@ impl StoreConfigUpdater {
             let (have, routine) = (self.identity.version(), Instant::now() >= self.routine.due);
             let missed = was_missed || self.reasons.missed;
             self.reasons = Reasons { routine, unlinked, missed };
-            if has_waited && !agent.has_a_link() {
+            if has_relays && has_waited && !agent.has_a_link() {
                 tracing::warn!("no relay answers: is one running, and is UDP to it let through?");
             }
             self.keys.checking_in();
@@ -177,13 +186,24 @@ impl StoreConfigUpdater {
         if reply.as_ref().is_some_and(|it| notices.is_shared(it)) {
             return Some(self.identity.clone());
         }
-        let Some(CheckIn { identity, registered, again_in_s, latest_notice, wants_notice, .. }) =
-            reply
+        let Some(CheckIn {
+            identity,
+            registered,
+            again_in_s,
+            latest_notice,
+            wants_notice,
+            querier_urls,
+            ..
+        }) = reply
         else {
             self.keys.failed();
             return None;
         };
         (self.reasons.missed, self.registered) = (false, registered);
+        // A querier of an earlier release gives none.
+        if !querier_urls.is_empty() {
+            self.querier_urls = querier_urls;
+        }
         let has_new_keys = identity.credentials.all_keys().ne(self.identity.credentials.all_keys());
         let pause_s = again_in_s.filter(|_| self.reasons.unlinked);
         self.keys.checked_in(Instant::now(), (registered, pause_s), has_new_keys);

@@ -80,6 +80,9 @@ pub struct CheckIn {
     /// Whether the caller should give notice again, since its secrets may end a doubt about its host.
     #[serde(default)]
     pub wants_notice: bool,
+    /// Each querier's URL, in the registry's order. The caller may have been enrolled with only some.
+    #[serde(default)]
+    pub querier_urls: Vec<Option<String>>,
 }
 
 impl Identity {

@@ -1,4 +1,4 @@
-//! A tunnel is a WebSocket from a host whose UDP goes nowhere to one querier. Each binary message is one
+//! A tunnel is a WebSocket from a host to one querier that it cannot reach by UDP. Each binary message is one
 //! datagram of the path with no relay.
 
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::time::Duration;
 pub const PATH: &str = "/v1/tunnel";
 /// In the querier's reply: its position in the registry, which a host's list of URLs need not follow.
 pub const QUERIER_HEADER: &str = "tallyproof-querier";
-/// A host opens this many to each querier, and each carries every datagram. A few losses in a row hold
+/// A host with no other way opens this many to each querier, and each carries every datagram. A few losses in a row hold
 /// one up for seconds, but seldom both. See `journal/tunnels.md`.
 pub const PER_QUERIER: usize = 2;
 /// Proxies close a connection that is idle, some after only 30 s.

@@ -322,6 +322,7 @@ impl LoadedRegistry {
             latest_notice: None,
             latest_turn: <_>::default(),
             wants_notice: false,
+            querier_urls: Vec::new(),
         })
     }
 

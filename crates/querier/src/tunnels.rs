@@ -11,7 +11,7 @@ use rustix::process::{Resource, getrlimit};
 use tallyproof_api::tunnel::{BESIDE_ANOTHER, PER_QUERIER};
 use tallyproof_net::{Link, Waker};
 use tallyproof_protocol::Outbox;
-use tallyproof_protocol::wire::{tunnel_address, tunnel_owner};
+use tallyproof_protocol::wire::{Need, tunnel_address, tunnel_owner};
 use tallyproof_registry::AgentId;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
@@ -26,6 +26,8 @@ const MAX_ARRIVED_BYTES: usize = 4 << 20;
 
 pub struct Tunnels {
     places: Arc<Semaphore>,
+    /// Spare tunnels may have half of the places, so that they keep out no host that has no other way.
+    spare_places: Arc<Semaphore>,
     leaving: Mutex<HashMap<AgentId, Vec<mpsc::Sender<Bytes>>>>,
     arrived: Mutex<Outbox>,
     waker: Waker,
@@ -37,7 +39,8 @@ pub struct Tunnel {
     /// It closes if newer tunnels of its host take its place.
     pub leaving: mpsc::Receiver<Bytes>,
     tunnels: Arc<Tunnels>,
-    _place: OwnedSemaphorePermit,
+    need: Need,
+    _places: (OwnedSemaphorePermit, Option<OwnedSemaphorePermit>),
 }
 
 /// A link that also carries the datagrams to and from tunnels' addresses.
@@ -52,12 +55,15 @@ impl Tunnels {
 
     fn with_places(places: usize, waker: Waker) -> Arc<Self> {
         let (leaving, arrived) = Default::default();
-        Arc::new(Self { places: Semaphore::new(places).into(), leaving, arrived, waker })
+        let [places, spare_places] = [places, places / 2].map(|it| Semaphore::new(it).into());
+        Arc::new(Self { places, spare_places, leaving, arrived, waker })
     }
 
     /// `None` if there is no room. No host loses its tunnel to another's.
-    pub fn open(self: &Arc<Self>, agent: AgentId) -> Option<Tunnel> {
-        let _place = self.places.clone().try_acquire_owned().ok()?;
+    pub fn open(self: &Arc<Self>, agent: AgentId, need: Need) -> Option<Tunnel> {
+        let spare = (need == Need::Spare).then(|| self.spare_places.clone().try_acquire_owned());
+        let spare = spare.transpose().ok()?;
+        let _places = (self.places.clone().try_acquire_owned().ok()?, spare);
         let (sender, leaving) = mpsc::channel(MAX_LEAVING);
         let mut all = lock(&self.leaving);
         let own = all.entry(agent).or_default();
@@ -66,7 +72,7 @@ impl Tunnels {
         if own.len() > 1 {
             own.iter().for_each(|it| _ = it.try_send(BESIDE_ANOTHER.into()));
         }
-        Some(Tunnel { agent, leaving, tunnels: self.clone(), _place })
+        Some(Tunnel { agent, leaving, tunnels: self.clone(), need, _places })
     }
 
     /// How many hosts have a tunnel, and how many more tunnels there is room for.
@@ -82,7 +88,7 @@ impl Tunnel {
             self.tunnels.waker.wake();
         }
         if arrived.bytes() < MAX_ARRIVED_BYTES {
-            arrived.push(tunnel_address(self.agent), datagram, 1);
+            arrived.push(tunnel_address(self.agent, self.need), datagram, 1);
         }
     }
 }
@@ -168,9 +174,9 @@ mod tests {
     #[test]
     fn only_a_tunnel_can_speak_from_a_tunnels_address() {
         let (mut link, mut came) = (link(1), Vec::new());
-        let address = tunnel_address(AgentId(7));
+        let address = tunnel_address(AgentId(7), Need::OnlyWay);
         link.0.0.push(address, b"by UDP", 1);
-        link.1.open(AgentId(7)).unwrap().deliver(b"by the tunnel");
+        link.1.open(AgentId(7), Need::OnlyWay).unwrap().deliver(b"by the tunnel");
         link.receive(None, &mut |from, bytes| came.push((from, bytes.to_vec()))).unwrap();
         assert_eq!(came, [(address, b"by the tunnel".to_vec())]);
     }
@@ -178,21 +184,32 @@ mod tests {
     #[test]
     fn tunnels_are_bounded_in_all_and_for_each_host() {
         let link = link(PER_HOST + 1);
-        let own = [(); PER_HOST + 1].map(|()| link.1.open(AgentId(0)).unwrap());
-        assert!(link.1.open(AgentId(1)).is_none());
+        let own = [(); PER_HOST + 1].map(|()| link.1.open(AgentId(0), Need::OnlyWay).unwrap());
+        assert!(link.1.open(AgentId(1), Need::OnlyWay).is_none());
         let [oldest, newer @ ..] = own;
         assert!(oldest.leaving.is_closed() && !newer.iter().any(|it| it.leaving.is_closed()));
         drop(oldest);
-        assert!(link.1.open(AgentId(1)).is_some());
+        assert!(link.1.open(AgentId(1), Need::OnlyWay).is_some());
+    }
+
+    #[test]
+    fn spare_tunnels_leave_half_of_the_room_to_hosts_that_have_no_other_way() {
+        let link = link(4);
+        let open = |need| [0, 1, 2].map(|n| link.1.open(AgentId(n), need));
+        let both = [open(Need::Spare), open(Need::OnlyWay)];
+        assert_eq!(both.each_ref().map(|it| it.iter().flatten().count()), [2, 2]);
     }
 
     #[test]
     fn a_tunnel_that_is_not_read_holds_up_no_other() {
         let mut link = link(3);
-        let [stalled, mut beside, mut other] = [0, 0, 1].map(|n| link.1.open(AgentId(n)).unwrap());
+        let [stalled, mut beside, mut other] =
+            [0, 0, 1].map(|n| link.1.open(AgentId(n), Need::OnlyWay).unwrap());
         assert_eq!(beside.leaving.try_recv().unwrap(), BESIDE_ANOTHER);
         let mut outbox = Outbox::default();
-        [0, 1].into_iter().for_each(|n| outbox.push(tunnel_address(AgentId(n)), b"ask", 3));
+        [0, 1]
+            .into_iter()
+            .for_each(|n| outbox.push(tunnel_address(AgentId(n), Need::OnlyWay), b"ask", 3));
         for _ in 0..2 * MAX_LEAVING {
             link.send(&outbox);
             assert!(beside.leaving.try_recv().is_ok() && other.leaving.try_recv().is_ok());

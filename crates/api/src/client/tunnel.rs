@@ -4,7 +4,7 @@ use std::io;
 use std::net::{TcpStream, ToSocketAddrs};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use rustls::pki_types::ServerName;
 use rustls::{ClientConnection, RootCertStore, StreamOwned};
 use tungstenite::client::client_with_config;
@@ -26,16 +26,17 @@ const MAX_UNSENT_BYTES: usize = 64 << 10;
 pub type TunnelSocket = WebSocket<StreamOwned<ClientConnection, TcpStream>>;
 
 impl Client {
-    /// Opens a tunnel to the querier at this position in the config's `url`, and returns it with that
-    /// querier's position in the registry. The client must be an agent's.
-    pub fn open_tunnel(&self, querier: usize) -> Result<(TunnelSocket, usize)> {
+    /// Opens a tunnel by the URL at this position in the config's, if that leads to the querier at this
+    /// position in the registry. The client must be an agent's.
+    pub fn open_tunnel(&self, url: usize, querier: usize, is_spare: bool) -> Result<TunnelSocket> {
+        let path = &format!("{PATH}?querier={querier}&spare={is_spare}");
         let key = self.node_key.as_ref().context("only an agent can open a tunnel")?;
-        let challenge = self.exchange(querier, Method::GET, CHALLENGE, &[], None, REPLY_TIMEOUT)?;
-        let head = RequestHead { method: "GET", path: PATH, token: &self.token };
+        let challenge = self.exchange(url, Method::GET, CHALLENGE, &[], None, REPLY_TIMEOUT)?;
+        let head = RequestHead { method: "GET", path, token: &self.token };
         let signature = RequestSignature::new(key, challenge.success()?.json()?, head, &[]);
 
-        let url = &self.urls[querier];
-        let request = ClientRequestBuilder::new((url.replacen("https", "wss", 1) + PATH).parse()?)
+        let url = &self.urls[url];
+        let request = ClientRequestBuilder::new((url.replacen("https", "wss", 1) + path).parse()?)
             .with_header("authorization", format!("Bearer {}", self.token))
             .with_header(SIGNATURE_HEADER, signature.to_string());
         let limits = WebSocketConfig::default()
@@ -49,7 +50,8 @@ impl Client {
                 .map_err(|error| anyhow!("{url} gave no tunnel: {error}"))?;
         let position = reply.headers().get(QUERIER_HEADER);
         let position = position.and_then(|it| it.to_str().ok()?.parse().ok());
-        Ok((socket, position.context("the querier did not say which it is")?))
+        ensure!(position == Some(querier), "{url} leads to another querier");
+        Ok(socket)
     }
 
     /// With the proxy and the authorities that this client's requests have.

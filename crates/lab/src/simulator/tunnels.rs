@@ -5,7 +5,7 @@
 
 use std::net::SocketAddr;
 
-use tallyproof_protocol::wire::{tunnel_address, tunnel_owner};
+use tallyproof_protocol::wire::{Need, tunnel_address, tunnel_owner};
 use tallyproof_registry::AgentId;
 
 use super::{FleetSpec, fleet_spec};
@@ -29,7 +29,7 @@ impl Tunnels {
     /// Where a querier sees the node at this position, if that is a host with a tunnel.
     pub fn address_of(&self, position: usize) -> Option<SocketAddr> {
         let agent = position.checked_sub(self.first)?;
-        self.has_one.get(agent)?.then(|| tunnel_address(AgentId(agent as u32)))
+        self.has_one.get(agent)?.then(|| tunnel_address(AgentId(agent as u32), Need::OnlyWay))
     }
 
     /// The position of the node that has this address, of either kind.

@@ -11,13 +11,14 @@ use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tallyproof_registry::StoreConfig;
 use tallyproof_sketch::Serial;
 
-use super::{Agent, uplink::HELLO_SPREAD};
+use super::{Agent, next_idle, uplink::HELLO_SPREAD};
 use crate::{
     Outbox, Time,
     rate_limiter::SweepChecks,
     replay_window::is_same_run,
     wire::{
-        Definitions, Errand, Frame, FromAgent, Kind, Knock, LinkKey, Mac, QueriersHash, knock_every,
+        Definitions, Errand, Frame, FromAgent, Kind, Knock, LinkKey, Mac, Need, QueriersHash,
+        knock_every,
     },
 };
 
@@ -51,7 +52,10 @@ pub struct DirectPaths {
     /// Of its store.
     seats: u32,
     pub checks: SweepChecks,
-    pub are_tunnelled: bool,
+    /// Whether sweeps were coming, by any path, at the last refresh.
+    was_swept: bool,
+    /// See [`Agent::allow_tunnels`].
+    pub can_tunnel: bool,
     rng: SmallRng,
 }
 
@@ -64,6 +68,10 @@ struct Path {
     /// `None` until the querier has replied, and once it has stopped.
     round_trip_ms: Option<u16>,
     opening: Option<Opening>,
+    /// Whether the querier has had its knocks, and has not replied since.
+    is_silent: bool,
+    /// From when a tunnel to the querier opens, until it replies by UDP.
+    tunnel: Option<Need>,
 }
 
 /// What a querier's reply has shown.
@@ -91,6 +99,12 @@ impl Opening {
     }
 }
 
+impl Path {
+    fn has_had_its_knocks(&self) -> bool {
+        self.opening.is_some_and(|it| it.tries >= RETRIES)
+    }
+}
+
 impl DirectPaths {
     pub fn new(seed: u64) -> Self {
         let (paths, hash, version, refresh_at, refreshes, seats, checks) = Default::default();
@@ -104,7 +118,8 @@ impl DirectPaths {
             unsettled: 0,
             seats,
             checks,
-            are_tunnelled: false,
+            was_swept: false,
+            can_tunnel: false,
             rng: SmallRng::seed_from_u64(!seed),
         }
     }
@@ -130,7 +145,8 @@ impl DirectPaths {
             Some(known) => old.swap_remove(known),
             None => {
                 let (nonce, opening) = (rng.random(), Opening::at(first_at));
-                Path { address, nonce, cookie: None, round_trip_ms: None, opening }
+                let (cookie, round_trip_ms, is_silent, tunnel) = Default::default();
+                Path { address, nonce, cookie, round_trip_ms, opening, is_silent, tunnel }
             }
         };
         self.paths = addresses.iter().map(path).collect();
@@ -158,15 +174,23 @@ impl DirectPaths {
 
     /// Whether every querier has replied, or has been sent enough knocks to have had one.
     pub fn have_been_tried(&self) -> bool {
-        let is_tried = |it: &Path| {
-            it.round_trip_ms.is_some() || it.opening.is_some_and(|it| it.tries >= RETRIES)
-        };
-        self.paths.iter().all(is_tried)
+        self.paths.iter().all(|it| it.round_trip_ms.is_some() || it.has_had_its_knocks())
     }
 
-    /// Whether no querier has replied, though each has had its knocks.
-    pub fn are_all_silent(&self) -> bool {
-        !self.paths.is_empty() && !self.is_any_open() && self.have_been_tried()
+    pub fn lacks_udp(&self, querier: usize) -> bool {
+        self.paths.get(querier).is_some_and(|it| it.is_silent || it.tunnel.is_some())
+    }
+
+    /// Whether some tunnel is the only way to this host.
+    pub fn are_tunnelled(&self) -> bool {
+        self.paths.iter().any(|it| it.tunnel == Some(Need::OnlyWay))
+    }
+
+    pub fn set_tunnel(&mut self, now: Time, querier: usize, tunnel: Option<Need>) {
+        if let Some(path) = self.paths.get_mut(querier) {
+            (path.tunnel, path.is_silent) = (tunnel, false);
+            self.reopen_soon(now);
+        }
     }
 
     pub fn has_nonce(&self, address: SocketAddr, nonce: u32) -> bool {
@@ -192,6 +216,17 @@ impl DirectPaths {
             if is_steady { self.unsettled.saturating_sub(1) } else { UNSETTLED_REFRESHES };
         let is_enough = self.unsettled == 0 && !self.refreshes.is_multiple_of(2);
         latest.filter(|_| is_enough).map(|it| it.querier.0.into())
+    }
+
+    /// Sweeps may stop because a firewall has changed. The next refresh then wants replies, once.
+    fn check_if_sweeps_have_stopped(&mut self, now: Time, are_coming: bool) {
+        if self.can_tunnel
+            && self.refresh_at <= now
+            && std::mem::replace(&mut self.was_swept, are_coming)
+            && !are_coming
+        {
+            self.paths.iter_mut().for_each(|it| it.opening = it.opening.or(Opening::at(now)));
+        }
     }
 
     /// The knocks that are due, each with where it goes. `latest` is the latest sweep, if they still come.
@@ -229,8 +264,9 @@ impl DirectPaths {
                     retry_at,
                 });
                 path.round_trip_ms = path.round_trip_ms.filter(|_| has_retry);
+                path.is_silent |= path.round_trip_ms.is_none() && path.has_had_its_knocks();
             }
-            let Path { address, nonce, cookie, round_trip_ms, opening } = *path;
+            let Path { address, nonce, cookie, round_trip_ms, opening, .. } = *path;
             Some((
                 address,
                 Knock { nonce, cookie, segment, round_trip_ms, wants_reply: opening.is_some() },
@@ -264,6 +300,7 @@ impl DirectPaths {
                 let trip_ms = (now - sent_at).as_millis() + u128::from(earlier_ms);
                 path.round_trip_ms = Some(trip_ms.try_into().unwrap_or(u16::MAX));
                 (path.nonce, path.cookie, path.opening) = (path.nonce.wrapping_add(1), None, None);
+                path.is_silent = false;
                 Knocked::Open
             }
             (None, None) => Knocked::Nothing,
@@ -283,6 +320,8 @@ impl Agent {
         if self.direct.wake_at().is_none_or(|due| now < due) {
             return;
         }
+        let are_coming = self.swept_at().is_some_and(|it| now < next_idle(it));
+        self.direct.check_if_sweeps_have_stopped(now, are_coming);
         let latest = self.open.last().filter(|_| !self.is_idle);
         let latest = latest.map(|it| it.opened.signed.sweep.serial);
         let (agent, hash) = (self.credentials.agent, self.direct.hash);

@@ -12,7 +12,7 @@ use crate::{
 impl Agent {
     /// Whether the queriers are all that this host can expect to reach.
     pub(super) fn is_unrelayed(&self) -> bool {
-        self.uplinks.is_empty() || self.direct.are_tunnelled
+        self.uplinks.is_empty() || self.direct.are_tunnelled()
     }
 
     /// Whether a twin's silence means anything. It may have been met through a relay, so a host whose

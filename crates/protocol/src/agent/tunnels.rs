@@ -5,14 +5,20 @@ use std::net::SocketAddr;
 use super::Agent;
 use crate::{
     Time,
-    wire::{Frame, Kind, ToAgent},
+    wire::{Frame, Kind, Need, ToAgent},
 };
 
 impl Agent {
-    /// Whether its UDP goes nowhere. One querier's reply is enough to deny that, so relays cannot make a
-    /// host think so by their silence.
-    pub fn is_without_udp(&self) -> bool {
-        self.direct.are_all_silent() && !self.uplinks.iter().any(|it| it.is_up())
+    /// For a driver that can open tunnels. Only then is it of use to test the paths as soon as sweeps stop.
+    pub fn allow_tunnels(&mut self) {
+        self.direct.can_tunnel = true;
+    }
+
+    /// `None` unless the querier at this position in the registry gives no reply by UDP. Relays can neither
+    /// make a host want a tunnel by their silence, nor keep it from one by their welcome.
+    pub fn tunnel_need(&self, querier: usize) -> Option<Need> {
+        let need = if self.has_a_link { Need::Spare } else { Need::OnlyWay };
+        self.direct.lacks_udp(querier).then_some(need)
     }
 
     /// Whether this datagram is a querier's reply to the latest knock. No relay can make one, and a
@@ -29,10 +35,10 @@ impl Agent {
         self.direct.address(querier)
     }
 
-    /// Tells the queriers soon that its datagrams now take another way.
-    pub fn set_tunnelled(&mut self, now: Time, is_tunnelled: bool) {
-        self.direct.are_tunnelled = is_tunnelled;
-        self.direct.reopen_soon(now);
+    /// Takes the tunnel that has opened to a querier, or `None` once that replies by UDP. It tells the
+    /// queriers soon that its datagrams take another way.
+    pub fn set_tunnel(&mut self, now: Time, querier: usize, tunnel: Option<Need>) {
+        self.direct.set_tunnel(now, querier, tunnel);
         self.set_timer();
     }
 }

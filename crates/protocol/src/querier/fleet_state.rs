@@ -60,6 +60,8 @@ pub struct FleetState {
     pub last_heard: LastHeard,
     /// When the sweep behind `last_heard` began, if it was this querier's own. Its date may be wrong.
     pub own_sweep: Option<Time>,
+    /// For each silent host that this querier itself saw fall silent, when the sweep began that first missed it.
+    fell_silent: BTreeMap<AgentId, Time>,
     /// When a receipt last came.
     pub heard_at: Time,
     /// When the latest sweep that was accounted for began.
@@ -325,6 +327,11 @@ impl FleetState {
         if self.own_sweep > Some(started_at) {
             return;
         }
+        let was_heard =
+            |it: &AgentId| self.own_sweep.is_some() && !self.last_heard.silent.contains_key(it);
+        let fell_at =
+            |it| Some((it, if was_heard(&it) { started_at } else { *self.fell_silent.get(&it)? }));
+        self.fell_silent = receipts.agents(Presence::Unheard).filter_map(fell_at).collect();
         self.own_sweep = Some(started_at);
         self.unheard_stores = receipts.unheard_stores();
         self.unheard_hosts = receipts.counts().unheard;
@@ -334,6 +341,19 @@ impl FleetState {
         let silent = [Presence::Unheard, Presence::Away, Presence::SwitchedOff];
         let silent = silent.into_iter().flat_map(|it| receipts.agents(it));
         self.last_heard.update(unix_ms, receipts.topology.registry.version, silent);
+    }
+
+    /// The latest time at which a host that this sweep lacks may have been running, as far as anything shows.
+    pub fn ran_at(&self, agent: AgentId, sweep: &Roll<'_>) -> Option<Time> {
+        let silent = self.last_heard.silent.get(&agent).copied();
+        if silent.is_none() && self.own_sweep.is_some() {
+            return Some(sweep.started_at);
+        }
+        let heard_at = || {
+            let ago_ms = sweep.unix_ms.saturating_sub(silent.unwrap_or(self.last_heard.swept_at)?);
+            (sweep.started_at - Time::default()).checked_sub(Duration::from_millis(ago_ms))
+        };
+        self.fell_silent.get(&agent).copied().max(heard_at().map(Time::from))
     }
 
     /// Learns from a sweep that is over, and so from the receipts that came late.

@@ -475,7 +475,7 @@ impl Querier {
             changed_paths,
             pings,
         );
-        let bypassed = sweep.end_direct(now, &mut self.paths);
+        let bypassed = sweep.end_direct(&mut self.paths);
         self.fleet.end_sweep(sweep.roll(), sweep.had_many_slow_hosts(), bypassed);
         let back_on = sweep.back_on();
         self.events
@@ -511,8 +511,7 @@ impl Querier {
             Collected::new(asked, sampled, Arc::clone(&sweep.receipts), self.earlier.clone());
         (collected.complete, collected.was_interrupted) = (complete, sweep.was_interrupted());
         collected.waited_for = waited_for;
-        collected.direct_path =
-            sweep.account_for_direct(query, &self.paths, &self.fleet.last_heard);
+        collected.direct_path = sweep.account_for_direct(query, &self.paths, &self.fleet);
         // The hosts that have filled the direct path's bound count, wherever they are.
         if collected.direct_path.left_out == 0 {
             collected.parts_not_awaited = sweep.parts_spared_by(query);

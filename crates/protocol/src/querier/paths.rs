@@ -20,8 +20,8 @@ use crate::{
     relay::{Budget, Contact},
     tuning::TUNING,
     wire::{
-        DIRECT, Kind, Knock, LinkKey, PartId, QueriersHash, Request, Seats, SignedSweep, Stamp,
-        ToAgent, knock_every, tunnel_owner,
+        DIRECT, Kind, Knock, LinkKey, Need, PartId, QueriersHash, Request, Seats, SignedSweep,
+        Stamp, ToAgent, knock_every, tunnel_address, tunnel_owner,
     },
 };
 
@@ -87,8 +87,6 @@ struct Path {
     /// How many times the address has changed. Each spoils all earlier cookies.
     changes: u16,
     misses: u8,
-    /// When the first of those was.
-    missed_at: Time,
 }
 
 impl Path {
@@ -101,7 +99,6 @@ impl Path {
             known_since: Time::NEVER,
             changes: 0,
             misses: 0,
-            missed_at: Time::default(),
         }
     }
 }
@@ -115,7 +112,7 @@ pub enum PathState {
     Unconfirmed,
     /// No knock has come lately: a firewall blocks them, or the host is down.
     Closed,
-    /// It is open, by a tunnel to the querier's HTTPS port, since the host's UDP goes nowhere.
+    /// It is open, by a tunnel to the querier's HTTPS port, since UDP does not get through.
     OverHttps,
 }
 
@@ -219,35 +216,48 @@ impl Paths {
         (path.unanswered < KNOCKS_WHEN_ONE_WAY).then_some(path.contact)
     }
 
-    /// The hosts whose knocks still come, and by a tunnel.
+    /// The hosts whose knocks still come, and by a tunnel that is their only way.
     pub fn tunnelled(&self, now: Time, topology: &Topology) -> impl Iterator<Item = AgentId> {
-        self.tunnelled.iter().copied().filter(move |&it| self.in_use(now, it, topology).is_some())
+        self.tunnelled.iter().copied().filter(move |&agent| {
+            let only_way = tunnel_address(agent, Need::OnlyWay);
+            self.in_use(now, agent, topology).is_some_and(|it| it.contact.address == only_way)
+        })
     }
 
     pub fn down(&self) -> impl Iterator<Item = AgentId> {
         self.down.keys().copied()
     }
 
-    /// Whether a request could reach the host if that still ran, going by when it may last have. If
-    /// not, its silence here is no sign that it has stopped.
-    pub fn could_reach(
+    /// Whether the host's silence here is a sign that it has stopped. It is none if the host is known to have
+    /// run while its knocks did not come, or has not had the time to knock.
+    pub fn shows_it_stopped(
         &self,
-        (asked_at, running_at): (Time, Time),
+        (asked_at, ran_at): (Time, Option<Time>),
         agent: AgentId,
         topology: &Topology,
     ) -> bool {
-        let missed_at =
-            self.of(agent).filter(|it| it.misses > 0).map_or(asked_at, |it| it.missed_at);
-        self.in_use(running_at.max(missed_at), agent, topology)
-            .is_some_and(|it| it.known_since <= asked_at && it.unanswered < KNOCKS_WHEN_ONE_WAY)
+        let saved = match self.of(agent) {
+            Some(Path { knocked_at: Some(_), known_since, unanswered, .. }) => {
+                let was_in_use = self.in_use(ran_at.unwrap_or_default(), agent, topology).is_some();
+                return was_in_use && known_since <= asked_at && unanswered < KNOCKS_WHEN_ONE_WAY;
+            }
+            saved => saved,
+        };
+        self.first_knock_at.zip(topology.knock_every(agent)).is_some_and(|(first, every)| {
+            let excused_until = if saved.is_some() { first + every } else { first };
+            first + every <= asked_at && ran_at.is_none_or(|it| it < excused_until)
+        })
     }
 
     /// The host's path, if its knocks were still coming at that time.
     fn in_use(&self, at: Time, agent: AgentId, topology: &Topology) -> Option<Path> {
-        let registry = &topology.registry;
-        let seats = registry.stores[registry.agents.get(agent.index())?.store.index()].seats;
-        let longest = knock_every(seats) * LOST_WHEN_CLOSED;
+        let longest = topology.knock_every(agent)? * LOST_WHEN_CLOSED;
         self.of(agent).filter(|it| it.knocked_at.is_some_and(|last| at - last < longest))
+    }
+
+    /// Whether it has any address for the host, however old.
+    pub fn knows(&self, agent: AgentId) -> bool {
+        self.of(agent).is_some()
     }
 
     /// The median round trip of some of these hosts. No relay has a part in it.
@@ -259,9 +269,8 @@ impl Paths {
     }
 
     /// Takes a host that a sweep has asked here, and whether any path brought it.
-    pub fn note(&mut self, now: Time, agent: AgentId, was_heard: bool) {
+    pub fn note(&mut self, agent: AgentId, was_heard: bool) {
         if let Some(Some(path)) = self.hosts.get_mut(agent.index()) {
-            path.missed_at = if path.misses == 0 { now } else { path.missed_at };
             path.misses = if was_heard { 0 } else { path.misses.saturating_add(1) };
             self.down.extend((path.misses >= MISSES_WHEN_DOWN).then_some((agent, None)));
         }
@@ -331,6 +340,11 @@ impl Paths {
 }
 
 impl Topology {
+    fn knock_every(&self, agent: AgentId) -> Option<Duration> {
+        let store = self.registry.agents.get(agent.index())?.store;
+        Some(knock_every(self.registry.stores[store.index()].seats))
+    }
+
     /// Asks a host for its receipt, once. One that has been heard needs none of the sweep's `bytes`.
     pub(super) fn call(
         &self,

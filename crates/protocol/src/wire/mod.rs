@@ -37,4 +37,4 @@ pub use rounds::MAX_TAKEOVERS;
 pub use seats::{PartId, Seats};
 pub use sweep::{Extent, Paged, SignedSweep, Sweep, SweepId};
 pub use tallyproof_sketch::More;
-pub use tunnel::{tunnel_address, tunnel_owner};
+pub use tunnel::{Need, tunnel_address, tunnel_owner};

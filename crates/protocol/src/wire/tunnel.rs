@@ -10,8 +10,18 @@ use tallyproof_registry::AgentId;
 /// The upper half of `100::/64`.
 const DISCARD_PREFIX: u128 = 0x0100 << 48;
 
-pub fn tunnel_address(agent: AgentId) -> SocketAddr {
-    (Ipv6Addr::from_bits(DISCARD_PREFIX << 64 | u128::from(agent.0)), 443).into()
+/// Why a host has a tunnel to a querier that does not reply to it by UDP.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Need {
+    /// Its relays answer. It is asked by the tunnel only if they do not bring it, as others are by UDP.
+    Spare = 444,
+    /// It has no other way, so every sweep asks it by the tunnel.
+    OnlyWay = 443,
+}
+
+/// The port shows the need.
+pub fn tunnel_address(agent: AgentId, need: Need) -> SocketAddr {
+    (Ipv6Addr::from_bits(DISCARD_PREFIX << 64 | u128::from(agent.0)), need as u16).into()
 }
 
 /// The host whose tunnel this address stands for. A driver must drop UDP that claims to come from one.

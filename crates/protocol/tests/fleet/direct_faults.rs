@@ -191,8 +191,6 @@ fn every_part_of_a_large_store_that_is_back_from_an_outage_is_asked() {
 
 /// See journal/bugs/r3-036-old-direct-address.md.
 #[test]
-// Known bug (misleading): journal/bugs/r3-036-old-direct-address.md
-#[should_panic(expected = "it warns of a path that works")]
 fn a_host_that_died_before_the_querier_started_is_no_sign_that_the_path_is_down() {
     let mut world = lossless_fleet(10);
     world.unplug(|n| n == 7);
@@ -201,6 +199,27 @@ fn a_host_that_died_before_the_querier_started_is_no_sign_that_the_path_is_down(
     world.querier.restore_paths(known);
     world.wait(30);
     assert!(!says_it_was_down(&world.ask("n < 0")), "it warns of a path that works");
+}
+
+#[test]
+fn nor_is_one_that_has_never_run_until_it_checks_in() {
+    let mut world = lossless_fleet(10);
+    world.unplug(|n| n == 7);
+    world.restart_querier(2);
+    world.wait(30);
+    (0..3).for_each(|_| assert!(!says_it_was_down(&world.ask("n < 0"))));
+    world.querier.set_cut_off(vec![AgentId(7)].into());
+    assert!(says_it_was_down(&world.ask("n < 0")));
+}
+
+#[test]
+fn nor_is_one_that_died_while_another_querier_swept() {
+    let mut world = lossless_fleet(10);
+    world.restart_querier(2);
+    world.wait(30);
+    world.unplug(|n| n == 7);
+    world.wait(240);
+    (0..3).for_each(|_| assert!(!says_it_was_down(&world.ask("n < 0"))));
 }
 
 /// Hidden matches then give the querier the same bytes as dead hosts that do not match.

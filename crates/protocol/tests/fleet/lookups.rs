@@ -173,9 +173,7 @@ fn a_run_without_leave_that_answers_only_a_lookup_is_reported() {
     let mut world = fleet();
     world.wait(1);
     world.loss = 0.0;
-    let mut runs = vec![0; HOSTS];
-    runs[7] = 99;
-    world.querier.set_runs(runs.into());
+    world.agents[7].begin_run(world.now, 99);
     let sweeps = world.sweeps.len();
     world.submit("host == 'h7' && n == 8").unwrap();
     let mut strays = world.querier.take_strays();
@@ -183,7 +181,7 @@ fn a_run_without_leave_that_answers_only_a_lookup_is_reported() {
         world.tick();
         strays = world.querier.take_strays();
     }
-    assert_eq!(Vec::from_iter(strays.into_keys()), [(AgentId(7), 0)]);
+    assert_eq!(Vec::from_iter(strays.into_keys()), [(AgentId(7), 99)]);
 }
 
 #[test]

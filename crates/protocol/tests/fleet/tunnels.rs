@@ -1,11 +1,14 @@
 //! Hosts that no relay is meant to bring: those on tunnels, and those of a fleet with no relay.
 
-use tallyproof_protocol::{PathState, Topology, wire::Form};
+use tallyproof_protocol::{
+    PathState, Topology,
+    wire::{Form, Need},
+};
 use tallyproof_registry::AgentId;
 use tallyproof_sketch::Status;
 
 use crate::{
-    direct::{cut_off, fleet, hide},
+    direct::{cut_off, fleet, hide, is_direct, open_quickly},
     world::{World, assert_exactly, key, ms},
 };
 
@@ -77,12 +80,12 @@ fn relays_cannot_make_a_host_that_a_querier_answers_want_a_tunnel() {
     for _ in 0..40 {
         world.wait(10);
         // At 20% loss a few miss six replies in a row from the one querier here, until its next.
-        assert!(world.agents.iter().filter(|it| it.is_without_udp()).count() < 30);
+        assert!(world.agents.iter().filter(|it| it.tunnel_need(0).is_some()).count() < 30);
     }
     assert!(!world.agents.iter().any(|it| it.is_linked()));
     world.drop_if(|_| true);
     world.wait(240);
-    assert!(world.agents.iter().all(|it| it.is_without_udp()));
+    assert!(world.agents.iter().all(|it| it.tunnel_need(0) == Some(Need::OnlyWay)));
 }
 
 /// 120 hosts in 12 stores, over links that lose nothing.
@@ -165,4 +168,37 @@ fn hosts_are_asked_with_no_relay_until_their_first_relays_bring_them() {
     world.wait(7);
     hide(&mut world, |_| true);
     assert_eq!(world.ask("n < 100").status, Status::Suspect);
+}
+
+#[test]
+fn a_host_wants_a_spare_tunnel_where_only_its_relays_are_in_reach_and_they_cannot_hide_it() {
+    let mut world = World::with_stores(1200, 24, 12, 3, 8);
+    world.wait(20);
+    assert!(world.agents.iter().all(|it| it.tunnel_need(0) == Some(Need::Spare)));
+    (world.tunnelled, world.tunnel_need) = ((0..1200).collect(), Need::Spare);
+    open_quickly(&mut world);
+    world.warm_up();
+    // They are still their relays' to bring.
+    let asks = world.tap(|sent| sent.request().filter(|_| is_direct(sent)));
+    assert_exactly(&world.ask("n < 0"), 0);
+    assert!(asks.try_iter().count() < 120);
+
+    hide(&mut world, |n| n < 20);
+    assert_exactly(&world.ask("n < 20"), 20);
+    hide(&mut world, |n| n % 4 == 0);
+    assert_eq!(world.ask("n < 20").status, Status::Suspect);
+}
+
+#[test]
+fn a_running_host_that_loses_udp_wants_a_tunnel_within_a_minute() {
+    for relays in [0, 3] {
+        let mut world = World::new(48, relays, 3, 9);
+        world.agents.iter_mut().for_each(|it| it.allow_tunnels());
+        world.open_direct_paths();
+        world.watch();
+        world.wait(60);
+        world.drop_if(|_| true);
+        world.wait(60);
+        assert!(world.agents.iter().all(|it| it.tunnel_need(0) == Some(Need::OnlyWay)));
+    }
 }

@@ -32,7 +32,7 @@ fn with_a_tunnel() -> World {
     });
     world.agents[0] = world.new_agent(0);
     world.tunnelled.insert(0);
-    world.agents[0].set_tunnelled(world.now, true);
+    world.agents[0].set_tunnel(world.now, 0, Some(tallyproof_protocol::wire::Need::OnlyWay));
     while world.querier.direct_path(world.now, AgentId(0)) != PathState::OverHttps {
         world.wait(1);
     }

@@ -12,8 +12,8 @@ use std::{
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tallyproof_protocol::{
-    Agent, Event, Late, MAX_DATAGRAM_BYTES, Node, Outbox, PathState, Prompt, Querier, Relay,
-    Subnet, SweepCache, Ticket, Time, Topology,
+    Agent, Event, Late, MAX_DATAGRAM_BYTES, Node, Outbox, Prompt, Querier, Relay, Subnet,
+    SweepCache, Ticket, Time, Topology,
     wire::{self, Down, Frame, SignedSweep, is_on_uplink},
 };
 use tallyproof_question::Host;
@@ -65,6 +65,7 @@ pub struct World {
     cache: SweepCache,
     /// The hosts whose datagrams reach the querier by tunnels.
     pub tunnelled: std::collections::BTreeSet<usize>,
+    pub tunnel_need: wire::Need,
     rng: StdRng,
 }
 
@@ -186,6 +187,7 @@ impl World {
             back_on: Vec::new(),
             late: Vec::new(),
             tunnelled: <_>::default(),
+            tunnel_need: wire::Need::OnlyWay,
             has_direct_path: false,
             evidence: None,
             replies: BTreeMap::new(),
@@ -283,8 +285,7 @@ impl World {
     /// Ends the firewall's block, and waits until every host has knocked.
     pub fn open_direct_paths(&mut self) {
         self.has_direct_path = true;
-        let is_open =
-            |world: &Self, n| world.querier.direct_path(world.now, AgentId(n)) == PathState::Open;
+        let is_open = |world: &Self, n| world.querier.direct_path(world.now, AgentId(n)).is_open();
         while !(0..self.agents.len() as u32).all(|n| is_open(self, n)) {
             self.wait(5);
         }
@@ -377,7 +378,8 @@ impl World {
                 let direct = direct_address(QUERIER).filter(|_| from == 0 && is_on_uplink(&bytes));
                 let host = from.checked_sub(self.agent_port(0)).filter(|_| to == 0);
                 let host = host.filter(|it| self.tunnelled.contains(it));
-                let direct = direct.or(host.map(|n| wire::tunnel_address(AgentId(n as u32))));
+                let direct = direct
+                    .or(host.map(|n| wire::tunnel_address(AgentId(n as u32), self.tunnel_need)));
                 self.node(to).receive(now, direct.unwrap_or(address(from)), &bytes, &mut out);
                 self.send(to, &mut out);
             }

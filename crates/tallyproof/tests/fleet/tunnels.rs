@@ -82,12 +82,32 @@ fn hosts_with_no_udp_are_counted_through_a_proxy_whichever_querier_is_killed() {
 }
 
 #[test]
+fn a_host_with_no_udp_that_was_enrolled_with_one_url_has_tunnels_to_every_querier() {
+    let mut rig = Rig::start(3, 1, 0);
+    rig.enrol_all(&["h0".into()]);
+    let urls = AgentConfig::load(&rig.path("h0/agent.toml")).unwrap().queriers;
+    configure(&rig, "h0", |it| {
+        (it.listen_udp, it.lan) = ("[::1]:0".parse().unwrap(), false);
+        it.queriers = urls[2..].to_vec();
+    });
+    rig.launch("h0");
+    for querier in 0..3 {
+        eventually("the querier has its tunnels", || {
+            rig.client.prefer(querier);
+            let metrics = String::from_utf8(rig.client.get("/metrics").unwrap().body).unwrap();
+            metrics.contains("tallyproof_tunnelled_hosts 1\n")
+        });
+    }
+    await_verified(&rig, 1);
+}
+
+#[test]
 fn a_tunnel_is_refused_to_strangers_and_closed_at_anything_but_its_hosts_datagrams() {
     let rig = Rig::start(3, 1, 0);
     rig.enrol_all(&["h0".into(), "h1".into()]);
     assert_eq!(rig.client.get("/v1/tunnel").unwrap().status, 401);
     let impostor = rig.client_as("h0").signing(&rig.key("h1/agent.key"));
-    assert!(format!("{:#}", impostor.open_tunnel(0).err().unwrap()).contains("401"));
+    assert!(format!("{:#}", impostor.open_tunnel(0, 0, false).err().unwrap()).contains("401"));
 
     // The querier may say that the last one is still open.
     let read = |socket: &mut TunnelSocket| loop {
@@ -97,7 +117,7 @@ fn a_tunnel_is_refused_to_strangers_and_closed_at_anything_but_its_hosts_datagra
         }
     };
     let is_closed_by = |bytes: Vec<u8>| {
-        let (mut socket, _): (TunnelSocket, _) = rig.client_as("h0").open_tunnel(0).unwrap();
+        let mut socket = rig.client_as("h0").open_tunnel(0, 0, false).unwrap();
         socket.send(tungstenite::Message::Ping(<_>::default())).unwrap();
         assert!(read(&mut socket).unwrap().is_pong());
         socket.send(bytes.into()).unwrap();

@@ -24,12 +24,7 @@ use super::{
 };
 use crate::{
     Outbox, Time,
-    querier::{
-        Topology,
-        fleet_state::{FleetState, LastHeard},
-        paths::Paths,
-        topology::Place,
-    },
+    querier::{Topology, fleet_state::FleetState, paths::Paths, topology::Place},
     relay::{Budget, Context, Job, Part},
     tuning::TUNING,
     wire::{Aggregate, DIRECT, FromAgent, Method, Route, Seats, SignedSweep, Task, Turn, Work},
@@ -551,7 +546,7 @@ impl OpenSweep {
         self.direct.canaries.take_reply(topology.parts[part as usize].id.store);
         if paths.contact(agent).is_none() {
             // It was taken to be down, and so may the rest of its store have been.
-            paths.note(now, agent, true);
+            paths.note(agent, true);
             topology.parts_beside(part as usize).for_each(|it| self.direct.reachable[it] = None);
         }
         let part = part as usize;
@@ -656,22 +651,27 @@ impl OpenSweep {
         &self,
         query: &OpenQuery,
         paths: &Paths,
-        last_heard: &LastHeard,
+        fleet: &FleetState,
     ) -> DirectPath {
         let (receipts, topology) = (&*self.receipts, &*self.receipts.topology);
         // A neighbour's reply speaks for the store, and not for a host behind a firewall of its own.
         let lacks_a_path = |(part, &scope): (usize, &Seats)| {
+            let has_answered = || self.direct.canaries.has_answered(topology.parts[part].id.store);
+            // A host with no address is not asked, and so has no canary.
+            let neighbour_knocks = || {
+                let heard = |it| topology.agents(it, receipts.seats(it, Presence::Heard));
+                let mut heard = topology.parts_beside(part).flat_map(heard);
+                heard.any(|it| paths.open(self.started_at, it, topology).is_some())
+            };
             (receipts.seats(part, Presence::Unheard) & scope).iter().any(|seat| {
                 let agent = topology.host(part, seat).0;
-                let heard_ms =
-                    last_heard.silent.get(&agent).copied().unwrap_or(last_heard.swept_at);
-                let checks_in = receipts.cut_off[part].contains(seat);
-                let silent_ms =
-                    if checks_in { 0 } else { self.unix_ms.saturating_sub(heard_ms.unwrap_or(0)) };
-                let running_for = (self.started_at - Time::default())
-                    .saturating_sub(Duration::from_millis(silent_ms));
-                !self.direct.canaries.has_answered(topology.parts[part].id.store)
-                    || !paths.could_reach((self.started_at, running_for.into()), agent, topology)
+                let ran_at = match receipts.cut_off[part].contains(seat) {
+                    true => Some(self.started_at),
+                    false => fleet.ran_at(agent, &self.roll()),
+                };
+                let store_is_in_reach = has_answered() || !paths.knows(agent) && neighbour_knocks();
+                !store_is_in_reach
+                    || !paths.shows_it_stopped((self.started_at, ran_at), agent, topology)
             })
         };
         DirectPath {
@@ -682,7 +682,7 @@ impl OpenSweep {
     }
 
     /// Tells the paths who was down. Returns the hosts that only this path has brought.
-    pub fn end_direct(&self, now: Time, paths: &mut Paths) -> Vec<AgentId> {
+    pub fn end_direct(&self, paths: &mut Paths) -> Vec<AgentId> {
         let (receipts, topology) = (&self.receipts, &self.receipts.topology);
         for (&part, &relayed) in self.direct.unrelayed.iter().flatten() {
             paths.relayless.entry(topology.parts[part].id).and_modify(|it| *it -= relayed);
@@ -693,7 +693,7 @@ impl OpenSweep {
             for agent in topology.agents(part, asked.receipts.seats) {
                 let was_heard = receipts.presence(agent) == Some(Presence::Heard);
                 if was_heard || (asked.has_had_its_tries && !is_blocked) {
-                    paths.note(now, agent, was_heard);
+                    paths.note(agent, was_heard);
                 }
             }
         }

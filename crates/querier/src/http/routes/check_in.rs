@@ -26,6 +26,7 @@ use tallyproof_presence::Kind;
 use tallyproof_protocol::wire;
 use tallyproof_registry::{RelayId, RelayViewDelta};
 use tallyproof_serving::blocking::run_queued;
+use tallyproof_serving::config::QuerierConfig;
 use tallyproof_serving::refusal::Refusal;
 use utoipa::IntoParams;
 
@@ -148,6 +149,7 @@ pub async fn relay_view(
         content_type = ENCRYPTED)))]
 #[expect(clippy::too_many_arguments, reason = "a handler names each part that it calls")]
 pub async fn store_config(
+    State(config): State<Arc<QuerierConfig>>,
     State(fleet): State<Arc<Fleet>>,
     State(renewal): State<Arc<Renewal>>,
     State(leases): State<Arc<Leases>>,
@@ -209,6 +211,8 @@ pub async fn store_config(
     let latest_turn = run.zip(turn).and_then(|(run, turn)| leases.take_turn(agent, run, turn));
     reply.latest_turn = latest_turn.unwrap_or_default();
     reply.wants_notice = clones.has_a_stray(agent);
+    let url = |name| Some(config.peers.iter().find(|it| it.name == name)?.url.clone());
+    reply.querier_urls = newest.registry.queriers.iter().map(|it| url(&*it.name)).collect();
     let is_removed =
         |relay: &RelayId| newest.registry.relays.get(relay.index()).is_some_and(|it| it.removed);
     let former = former_relays.split('-').filter_map(|it| it.parse().ok()).map(RelayId);

@@ -1,4 +1,4 @@
-//! The route by which a host whose UDP goes nowhere is asked.
+//! The route by which a host is asked where UDP does not get through.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -9,15 +9,18 @@ use axum::extract::ws::rejection::WebSocketUpgradeRejection;
 use axum::extract::ws::{Message, WebSocketUpgrade};
 use axum::response::{IntoResponse, Response};
 use futures_util::{Sink, SinkExt, Stream, StreamExt};
+use serde::Deserialize;
 use tallyproof_api::enrolment::Member;
 use tallyproof_api::tunnel::{LONGEST_SILENCE, QUERIER_HEADER, READ_BUFFER_BYTES};
 use tallyproof_membership::registry::Fleet;
 use tallyproof_protocol::MAX_DATAGRAM_BYTES;
-use tallyproof_protocol::wire::{Frame, is_on_uplink};
+use tallyproof_protocol::wire::{Frame, Need, is_on_uplink};
 use tallyproof_serving::config::QuerierConfig;
 use tallyproof_serving::refusal::Refusal;
 use tokio::time::{Instant, sleep_until, timeout};
+use utoipa::IntoParams;
 
+use super::extract::Query;
 use super::signed::Enrolled;
 use crate::http::refused::Refused;
 use crate::tunnels::{Tunnel, Tunnels};
@@ -27,17 +30,28 @@ const MAX_STALL: Duration = Duration::from_secs(10);
 /// A host that sends more is not read for the rest of that second.
 const MESSAGES_PER_SECOND: u32 = 512;
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Wanted {
+    /// The position in the registry of the querier that the caller wants. Any other refuses.
+    querier: Option<usize>,
+    /// Whether the caller's relays answer, so that it is to be asked here only if they do not bring it.
+    #[serde(default)]
+    spare: bool,
+}
+
 /// Open a tunnel for datagrams
 ///
-/// For agents whose UDP goes nowhere, which sign the request. It becomes a WebSocket, on which each binary
+/// For agents that this querier does not answer by UDP, which sign the request. It becomes a WebSocket, on which each binary
 /// message is one datagram of the path with no relay. Anything else closes it, as do 45 s of silence.
-#[utoipa::path(get, path = "/v1/tunnel", operation_id = "tunnel", tag = "enrolment",
+#[utoipa::path(get, path = "/v1/tunnel", operation_id = "tunnel", tag = "enrolment", params(Wanted),
     responses((status = 101, description = "The tunnel is open.")))]
 pub async fn open(
     State(config): State<Arc<QuerierConfig>>,
     State(fleet): State<Arc<Fleet>>,
     State(tunnels): State<Arc<Tunnels>>,
     Enrolled(member, _): Enrolled,
+    Query(Wanted { querier, spare }): Query<Wanted>,
     upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
 ) -> Result<Response, Refused> {
     let Member::Agent(agent) = member else {
@@ -46,7 +60,10 @@ pub async fn open(
     let upgrade = upgrade.map_err(|_| Refusal::bad_request("this route is a WebSocket"))?;
     let position = fleet.registry().queriers.iter().position(|it| it.name == config.name);
     let position = position.ok_or_else(|| Refusal::unavailable("this querier is not listed"))?;
-    let tunnel = tunnels.open(agent);
+    if querier.is_some_and(|it| it != position) {
+        return Err(Refusal::bad_request("this URL leads to another querier").into());
+    }
+    let tunnel = tunnels.open(agent, if spare { Need::Spare } else { Need::OnlyWay });
     let tunnel =
         tunnel.ok_or_else(|| Refusal::unavailable("this querier has no room for a tunnel"))?;
     let is_member =
@@ -83,7 +100,7 @@ async fn carry(
         };
         match message {
             Message::Binary(datagram) if is_its_own(&datagram) => tunnel.deliver(&datagram),
-            Message::Ping(_) => {}
+            Message::Ping(_) | Message::Pong(_) => {}
             _ => return None,
         }
         heard_at = Instant::now();
@@ -131,7 +148,8 @@ mod tests {
             [(20, true, None), (60, true, Some(45)), (20, false, Some(20))]
         {
             let socket = (sink::drain(), pings(Duration::from_secs(ping_s)));
-            let carrying = carry(socket, tunnels.open(AgentId(0)).unwrap(), || is_member);
+            let carrying =
+                carry(socket, tunnels.open(AgentId(0), Need::OnlyWay).unwrap(), || is_member);
             assert_eq!(seconds_until_closed(carrying).await, closed_after);
             assert_eq!(tunnels.hosts_and_room()[0], 0);
         }
@@ -141,7 +159,7 @@ mod tests {
     async fn a_tunnel_that_takes_nothing_is_closed_after_ten_seconds_though_its_host_pings() {
         let tunnels = tunnels();
         // The second gives each of them something to send.
-        let [tunnel, _second] = [(); 2].map(|()| tunnels.open(AgentId(0)).unwrap());
+        let [tunnel, _second] = [(); 2].map(|()| tunnels.open(AgentId(0), Need::OnlyWay).unwrap());
         let stalled = sink::unfold((), |(), _| pending::<Result<(), ()>>());
         let carrying = carry((stalled, pings(Duration::from_secs(1))), tunnel, || true);
         assert_eq!(seconds_until_closed(carrying).await, Some(10));
@@ -151,7 +169,11 @@ mod tests {
     async fn a_tunnel_that_floods_is_read_no_faster_than_the_limit() {
         let read = Cell::new(0);
         let flood = pings(Duration::ZERO).inspect(|_| read.set(read.get() + 1));
-        let carrying = carry((sink::drain(), flood), tunnels().open(AgentId(0)).unwrap(), || true);
+        let carrying = carry(
+            (sink::drain(), flood),
+            tunnels().open(AgentId(0), Need::OnlyWay).unwrap(),
+            || true,
+        );
         timeout(Duration::from_millis(2500), carrying).await.unwrap_err();
         assert_eq!(read.get(), 3 * MESSAGES_PER_SECOND);
     }
