@@ -219,6 +219,8 @@ pub enum Pending {
     Leave,
     /// It says no, and has not run for long enough
     Settling,
+    /// It says no, and its agent is too old to read the question rightly
+    Upgrade,
     /// It checks in, and is not heard
     CutOff,
     /// It is silent, and gave no notice
@@ -302,6 +304,7 @@ impl Pending {
             Self::Scan => "waiting for a scan to end",
             Self::Facts => "waiting for a fact to be read",
             Self::Leave => "waiting for leave to answer",
+            Self::Upgrade => "saying no, but with an agent that is too old for the question",
             Self::Settling => "saying no, but only just started",
             Self::CutOff => "cut off",
             Self::Unheard => "unheard",

@@ -601,6 +601,9 @@ impl Sweeper {
         let passed_on = OptionFuture::from((!collected.was_looked_up).then_some(passed_on));
         let (doubts, was_interrupted) = (self.clones.doubts(asked), collected.was_interrupted);
         let too_old = self.standing.builds.too_old_for(&prompt.expression).await;
+        let too_old_to_group = prompt.options.group_by.as_deref();
+        let too_old_to_group = too_old_to_group.map(|it| self.standing.builds.too_old_for(it));
+        let too_old_to_group = OptionFuture::from(too_old_to_group).await.unwrap_or_default();
         let fleet = self.fleet.clone();
         let outsiders = known.outsiders.take().unwrap_or(outsiders);
         let presence = self.standing.presence.clone();
@@ -613,6 +616,7 @@ impl Sweeper {
             warnings.extend(collected.warn_of_impostors());
             warnings.extend(collected.warn_of_old_agents());
             warnings.extend(collected.take_no_denial_from_old_agents(&too_old));
+            collected.take_no_value_from_old_agents(&too_old_to_group);
             warnings.extend(outsiders.apply(&mut collected, &prompt, &fleet));
             warnings.extend(recalled.warning(&collected));
             let (mut answer, evidence) = collected.conclude();

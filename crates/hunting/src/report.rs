@@ -49,6 +49,7 @@ impl FleetNow {
                 Some(Wait::Scan) => Pending::Scan,
                 Some(Wait::Facts) => Pending::Facts,
                 Some(Wait::Leave) => Pending::Leave,
+                Some(Wait::Upgrade) => Pending::Upgrade,
                 Some(Wait::Settling) => Pending::Settling,
                 None => Pending::Running,
             },

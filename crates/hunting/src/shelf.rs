@@ -8,6 +8,7 @@ use tallyproof_hunts::{
     Answer, Counts, Hosts, HuntId, Limits, Outcome, Results, Standing, Taken, Wait,
 };
 use tallyproof_ledger::{Change, Changed, Ledger, Revision, Scan};
+use tallyproof_membership::builds::{Builds, Needed};
 use tallyproof_membership::clones::Clones;
 use tallyproof_membership::leases::Leases;
 use tallyproof_membership::outsiders::Outsiders;
@@ -54,6 +55,7 @@ pub struct Shelf {
     pub leases: Arc<Leases>,
     pub outsiders: Arc<Outsiders>,
     clones: Arc<Clones>,
+    builds: Arc<Builds>,
     doubted: Mutex<Option<(Instant, Hosts)>>,
     loaded: Mutex<HashMap<HuntId, Entry>>,
     /// As of a revision of their table.
@@ -72,6 +74,8 @@ struct Entry {
 pub struct Loaded {
     pub id: HuntId,
     name: String,
+    /// For its `where`.
+    needed: Needed,
     results: Mutex<Results>,
     /// The results have every batch up to this revision of their table.
     read_to: Arc<tokio::sync::Mutex<Revision>>,
@@ -81,8 +85,9 @@ impl Loaded {
     /// As it started.
     pub fn new(definition: &Definition, hosts: Hosts) -> Self {
         let Definition { name, terms, tags, patience, .. } = definition.clone();
+        let needed = Needed::by([&*terms.expression]);
         let (id, results) = (terms.id(), Mutex::new(Results::new(terms, tags, patience, hosts)));
-        Self { id, name, results, read_to: Arc::default() }
+        Self { id, name, needed, results, read_to: Arc::default() }
     }
 
     /// It may be held for a while, so call this only where blocking is allowed.
@@ -133,6 +138,7 @@ impl Shelf {
             leases: standing.leases.clone(),
             outsiders: standing.outsiders.clone(),
             clones: standing.clones.clone(),
+            builds: standing.builds.clone(),
             doubted,
             loaded,
             definitions,
@@ -256,7 +262,13 @@ impl Shelf {
         // In this order, a run that has just begun is not taken for as old as the one before.
         let has_leave = self.leases.latest(agent).map_or(0, |it| it.run) == run;
         let host = self.standing(agent, asked_s);
-        let outcome = if has_leave { outcome } else { Outcome::Waiting(Wait::Leave) };
+        let outcome = match outcome {
+            _ if !has_leave => Outcome::Waiting(Wait::Leave),
+            Outcome::NoMatch if self.builds.is_too_old(agent, hunt.needed) => {
+                Outcome::Waiting(Wait::Upgrade)
+            }
+            outcome => outcome,
+        };
         // Its lists may have been revised just now.
         self.change(hunt, |it| {
             if it.asked_id() == asked { it.take(agent, outcome, host) } else { Taken::Later }

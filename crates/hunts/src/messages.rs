@@ -102,6 +102,8 @@ pub enum Wait {
     Facts,
     /// It has not run for long enough for its no to count. Only a querier says this.
     Settling,
+    /// Its agent is too old for its no to count. Only a querier says this.
+    Upgrade,
 }
 
 impl Ask {

@@ -35,22 +35,39 @@ pub struct Builds {
     older: watch::Sender<Option<Vec<(Release, AgentSet)>>>,
 }
 
+/// The oldest release of the agent that reads some expressions rightly.
+#[derive(Clone, Copy)]
+pub struct Needed(Release);
+
+impl Needed {
+    pub fn by<'a>(expressions: impl IntoIterator<Item = &'a str>) -> Self {
+        let reader = |text| Question::compile(text).map_or(own_release(), |it| oldest_reader(&it));
+        Self(expressions.into_iter().map(reader).max().unwrap_or_default())
+    }
+
+    fn lacking(self, older: &[(Release, AgentSet)]) -> Option<&AgentSet> {
+        older.iter().rfind(|it| it.0 < self.0).map(|it| &it.1)
+    }
+}
+
 impl Builds {
     pub fn new(ledger: Ledger) -> Self {
         let (unsaved, counted, older) = Default::default();
         Self { ledger, unsaved, counted, older }
     }
 
-    /// The hosts whose no to this question counts as a failure.
+    /// The hosts whose agents may read this expression otherwise than the manual does.
     pub async fn too_old_for(&self, expression: &str) -> AgentSet {
         self.older.subscribe().wait_for(Option::is_some).await.ok();
         let older = self.older.borrow();
-        let older = older.as_deref().unwrap_or_default();
-        if older.is_empty() {
-            return AgentSet::default();
-        }
-        let needed = Question::compile(expression).map_or(own_release(), |it| oldest_reader(&it));
-        older.iter().rfind(|it| it.0 < needed).map(|it| it.1.clone()).unwrap_or_default()
+        let Some(older @ [_, ..]) = older.as_deref() else { return AgentSet::default() };
+        Needed::by([expression]).lacking(older).cloned().unwrap_or_default()
+    }
+
+    /// The same for one host. It is true until the hosts' releases have been read.
+    pub fn is_too_old(&self, agent: AgentId, needed: Needed) -> bool {
+        let older = self.older.borrow();
+        older.as_ref().is_none_or(|all| needed.lacking(all).is_some_and(|it| it.contains(agent)))
     }
 
     /// Keeps [`Self::too_old_for`] up to date, with at most a tenth of a core.

@@ -14,7 +14,7 @@ from .verifier.rows import Row
 
 HuntedState = Literal["matched", "not_matched", "failed", "pending", "without_value", "partial", "cleared"]
 WhyPending = Literal[
-    "running", "list", "scan", "facts", "leave", "settling", "cut_off", "unheard", "switched_off", "away"
+    "running", "list", "scan", "facts", "leave", "settling", "upgrade", "cut_off", "unheard", "switched_off", "away"
 ]
 
 # A querier may fail while a hunt is awaited, and the others elect a leader.

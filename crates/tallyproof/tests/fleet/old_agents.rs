@@ -1,13 +1,13 @@
 //! A fleet is upgraded over weeks.
 
-use serde_json::json;
+use serde_json::{Value, json};
 use tallyproof_api::enrolment::Member;
 use tallyproof_registry::AgentId;
 
 use crate::rig::{Rig, eventually};
 
 /// Checks in as a running host, whose own next check-in undoes that.
-pub fn claim_version(rig: &Rig, host: &str, version: &str) {
+fn claim_version(rig: &Rig, host: &str, version: &str) {
     let agents = rig.get("/v1/fleet")["registry"]["agents"].take();
     let id = agents.as_array().unwrap().iter().position(|it| it["host"] == host).unwrap();
     let client = rig.client_with(&Member::Agent(AgentId(id as u32)).token());
@@ -25,8 +25,28 @@ fn an_old_agents_no_fails_only_where_a_later_release_reads_the_question_differen
         [&changed["interval"], &unchanged["interval"]] == [&json!([2, 3]), &json!([2, 2])]
             && changed["doubts"].as_array().unwrap().contains(&json!("agents_too_old"))
     });
+    eventually("only the old agents' values are set aside", || {
+        ["h0", "h3"].iter().for_each(|host| claim_version(&rig, host, "0.2.1"));
+        let grouped = json!({ "where": "true", "group_by": changed });
+        let answer: Value = rig.client.post("/v1/queries", &grouped).unwrap().json().unwrap();
+        let groups = answer["groups"].as_array().into_iter().flatten();
+        let of_true = groups.filter(|it| it["value"] == true).map(|it| &it["interval"]);
+        of_true.eq([&json!([1, 3])])
+    });
+    let mut hunts = 0..;
+    let mut hunt = String::from("/v1/hunts/none");
+    eventually("a hunt waits for the upgrade", || {
+        claim_version(&rig, "h3", "0.2.1");
+        let shown = rig.client.get(&hunt).ok().and_then(|it| it.json::<Value>().ok());
+        let waits = shown.as_ref().is_some_and(|it| it.to_string().contains(r#""upgrade""#));
+        if !waits && shown.is_none_or(|it| it["pending"].as_u64().unwrap_or(0) == 0) {
+            hunt = format!("/v1/hunts/h{}", hunts.next().unwrap());
+            rig.client.put(&hunt, &json!({ "where": changed, "for_s": 600 })).ok();
+        }
+        waits
+    });
     eventually("it is believed once it is upgraded", || {
         claim_version(&rig, "h3", env!("CARGO_PKG_VERSION"));
-        rig.ask(changed).1["interval"] == json!([2, 2])
+        rig.ask(changed).1["interval"] == json!([2, 2]) && rig.get(&hunt)["pending"] == 0
     });
 }

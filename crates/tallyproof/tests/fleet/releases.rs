@@ -7,7 +7,7 @@ use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, UdpSocket};
 use std::process::Command;
-use std::sync::mpsc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use serde_json::{Value, json};
@@ -290,23 +290,33 @@ fn assert_answers_are_the_same(rig: &Rig, is_early: bool) {
     });
 }
 
-/// The bodies of the calls to the webhook of the archive's hunt.
-fn receive_calls(rig: &Rig) -> mpsc::Receiver<Value> {
-    let listener = TcpListener::bind((read(rig, "address").trim(), 6460)).unwrap();
-    let (sender, calls) = mpsc::channel();
+/// The bodies of the calls to the webhook of the archive's hunt. It listens while they are held.
+fn receive_calls(rig: &Rig) -> Arc<Mutex<Vec<Value>>> {
+    let mut bound = None;
+    eventually("the last test of this release has let go of the port", || {
+        bound = TcpListener::bind((read(rig, "address").trim(), 6460)).ok();
+        bound.is_some()
+    });
+    let (listener, calls) = (bound.unwrap(), Arc::new(Mutex::new(Vec::new())));
+    listener.set_nonblocking(true).unwrap();
+    let held = Arc::downgrade(&calls);
     std::thread::spawn(move || {
-        for mut stream in listener.incoming().flatten() {
+        while let Some(calls) = held.upgrade() {
+            let Ok((mut stream, _)) = listener.accept() else {
+                std::thread::sleep(std::time::Duration::from_millis(20));
+                continue;
+            };
             let mut call = BufReader::new(&stream);
             call.by_ref().lines().map_while(Result::ok).find(String::is_empty);
             let body = serde_json::Deserializer::from_reader(call).into_iter().flatten().next();
-            body.map(|it| sender.send(it));
+            calls.lock().unwrap().extend::<Option<Value>>(body);
             stream.write_all(b"HTTP/1.1 204 No Content\r\nConnection: close\r\n\r\n").ok();
         }
     });
     calls
 }
 
-fn assert_hunts_are_the_same(rig: &Rig, calls: &mpsc::Receiver<Value>) {
+fn assert_hunts_are_the_same(rig: &Rig, calls: &Mutex<Vec<Value>>) {
     let lines = |text: &str| Value::from_iter(text.lines().map(|it| it.parse::<Value>().unwrap()));
     for name in ["closed", "work", "open", "stopped"] {
         let was: Value = read(rig, &format!("hunts/{name}.json")).parse().unwrap();
@@ -326,7 +336,7 @@ fn assert_hunts_are_the_same(rig: &Rig, calls: &mpsc::Receiver<Value>) {
     }
     let mut told = BTreeSet::new();
     eventually("the calls that were owed are made", || {
-        for call in calls.try_iter() {
+        for call in calls.lock().unwrap().drain(..) {
             told.extend(call["data"]["hosts"].as_array().unwrap().iter().map(Value::to_string));
         }
         told.len() == 3

@@ -112,6 +112,18 @@ fn an_older_copy_of_a_guest_is_doubted_although_its_card_has_a_makers_address() 
 }
 
 #[test]
+fn an_older_copys_value_rules_its_original_out_of_no_group() {
+    let mut rig = with_an_older_copy(guest());
+    start_the_copy(&mut rig);
+    eventually("it is heard", || {
+        let answer = saved(&rig, json!({ "where": "host == 'h2'", "group_by": "patch" }));
+        let groups = answer["groups"].as_array().cloned().unwrap_or_default();
+        assert!(groups.iter().all(|it| it["failed"] == true), "{answer}");
+        !groups.is_empty() && answer["groups_exact"] == false
+    });
+}
+
+#[test]
 fn an_older_copy_stays_doubted_all_through_a_move_of_its_original() {
     let mut rig = with_an_older_copy(guest());
     start_the_copy(&mut rig);

@@ -44,6 +44,8 @@ pub struct Collected {
     earlier: EarlierMatches,
     /// How many hosts in scope have clones, and did not say that they match.
     distrusted: u32,
+    /// The matches whose values cannot be believed, and the fingerprint of the group that they go into.
+    overruled: HashMap<AgentId, Fingerprint>,
     /// How many machines that the registry lacks could match, and whether there may be more.
     unregistered: u32,
     is_registry_incomplete: bool,
@@ -136,6 +138,7 @@ impl Collected {
             receipts,
             earlier,
             distrusted: 0,
+            overruled: HashMap::new(),
             unregistered: 0,
             is_registry_incomplete: false,
             parts_not_awaited: Vec::new(),
@@ -216,7 +219,10 @@ impl Collected {
         let is_grouped = self.asked.options.group_by.is_some();
         let ruled_out = hosts.unknown().filter(|&it| is_grouped && !is_in_scope(it)).collect();
         let groups = self.asked.named.as_ref().map(|Named { slot, texts, .. }| {
-            let fingerprint = |agent| receipts.fingerprint(agent, *slot).unwrap_or_default();
+            let fingerprint = |agent| match self.overruled.get(&agent) {
+                Some(&instead) => instead,
+                None => receipts.fingerprint(agent, *slot).unwrap_or_default(),
+            };
             Grouping::of_fingerprints(hosts.matched.iter().map(fingerprint), texts).to_saved()
         });
         let mut statement = Statement {

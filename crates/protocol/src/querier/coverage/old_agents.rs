@@ -1,7 +1,7 @@
 //! Agents that were too old to read the sweep, or to read its question rightly.
 
 use tallyproof_registry::AgentId;
-use tallyproof_sketch::{AgentSet, Doubt, Warning};
+use tallyproof_sketch::{AgentSet, Doubt, Warning, values::HostValue};
 
 use super::Collected;
 
@@ -26,6 +26,11 @@ impl Collected {
              They are listed as failed. Upgrade them: `tallyproof host rollout` shows the versions.",
             self.some_names(&denied)?
         )))
+    }
+
+    /// Their matches go into the group of agents that are too old, of which the answer warns.
+    pub fn take_no_value_from_old_agents(&mut self, too_old: &AgentSet) {
+        self.overrule_values(too_old.iter(), HostValue::too_old());
     }
 
     fn some_names(&self, all: &[AgentId]) -> Option<String> {
