@@ -7,7 +7,7 @@ use serde_json::Value;
 use serde_json::value::RawValue;
 use tallyproof_hunts::{Kept, Match, Proof, Results, Row, Shape};
 use tallyproof_ledger::Ledger;
-use tallyproof_question::SEEN;
+use tallyproof_question::{Question, SEEN};
 use tallyproof_registry::Registry;
 use tallyproof_serving::refusal::Refusal;
 use tallyproof_sketch::values::canonical;
@@ -20,7 +20,7 @@ use super::stored::{read_batch, time};
 #[derive(Default, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct WhichRows {
-    /// Only the matches that have this element, given as JSON.
+    /// Only the matches whose value is this, or has it as an element, given as JSON.
     pub value: Option<String>,
     /// Leave out this many of the first matches.
     pub after: Option<u64>,
@@ -34,9 +34,15 @@ pub struct Matches {
     hunt: Arc<Loaded>,
     /// The numbers of the matches that are still to come.
     wanted: std::ops::Range<u64>,
-    element: Option<u32>,
+    sought: Option<Sought>,
     /// The rest of the present batch.
     batch: (std::vec::IntoIter<Match>, Saved),
+}
+
+/// What a value must have, or else be. A value that is not a list is its own one element.
+struct Sought {
+    element: Option<u32>,
+    list: Option<String>,
 }
 
 /// A batch's number, and its time.
@@ -48,19 +54,16 @@ impl Matches {
             || Refusal::bad_request("`value` must be JSON, so put text in double quotes");
         let text =
             which.value.as_deref().map(|it| canonical(it).ok_or_else(not_json)).transpose()?;
-        let element = text.map(|it| hunt.results().texts.number(&it));
+        let sought = text.map(|it| Sought {
+            element: hunt.results().texts.number(&it),
+            list: it.starts_with('[').then_some(it),
+        });
         let (start, all) = (which.after.unwrap_or(0), hunt.results().row_count());
-        let end = match element {
-            Some(None) => 0,
+        let end = match sought {
+            Some(Sought { element: None, list: None }) => 0,
             _ => all.min(start.saturating_add(which.limit.unwrap_or(all))),
         };
-        Ok(Self {
-            ledger,
-            hunt,
-            wanted: start..end,
-            element: element.flatten(),
-            batch: <_>::default(),
-        })
+        Ok(Self { ledger, hunt, wanted: start..end, sought, batch: <_>::default() })
     }
 
     /// The next match, though its host may no longer be one.
@@ -73,8 +76,12 @@ impl Matches {
                 let mut batch = read_batch(&self.ledger, self.hunt.id, at)?;
                 self.batch = (batch.matches.split_off(skipped).into_iter(), (at, batch.at_s));
             }
-            let is_wanted =
-                |it: &Match| self.element.is_none_or(|e| it.value.elements().contains(&e));
+            let is_wanted = |Match { value, .. }: &Match| {
+                self.sought.as_ref().is_none_or(|Sought { element, list }| {
+                    element.is_some_and(|it| value.elements().contains(&it))
+                        || list.is_some() && self.hunt.results().texts.json(value) == *list
+                })
+            };
             if let Some(found) = self.batch.0.next().filter(is_wanted) {
                 return Ok(Some((found, self.batch.1)));
             }
@@ -131,28 +138,25 @@ fn row(
 /// Takes these paths out of the JSON of a host's facts. Returns those that it had.
 fn hide(json: &mut String, paths: &[String]) -> Vec<String> {
     let mut facts: Value = serde_json::from_str(json).unwrap_or_default();
-    let mut had = |path: &str| remove(&mut facts, &Vec::from_iter(path.split('.')));
+    let mut had = |path: &str| remove(&mut facts, &path.to_lowercase());
     let found = paths.iter().filter(|it| had(it) | had(&format!("{SEEN}.{it}"))).cloned().collect();
     *json = facts.to_string();
     found
 }
 
-/// In a path, `*` is any one member, and a list's items take no step.
-fn remove(value: &mut Value, path: &[&str]) -> bool {
-    let fits = |name: &str| path[0] == "*" || path[0] == name;
-    match (value, &path[1..]) {
-        (Value::Array(items), _) => items.iter_mut().fold(false, |any, it| remove(it, path) | any),
-        (Value::Object(members), []) => {
-            let before = members.len();
-            members.retain(|name, _| !fits(name));
-            members.len() < before
-        }
-        (Value::Object(members), rest) => members
-            .iter_mut()
-            .filter(|it| fits(it.0))
-            .fold(false, |any, it| remove(it.1, rest) | any),
-        _ => false,
+/// Takes out just what a question would count as reading the path.
+fn remove(value: &mut Value, path: &str) -> bool {
+    let mut any = false;
+    match value {
+        Value::Array(items) => items.iter_mut().for_each(|it| any |= remove(it, path)),
+        Value::Object(members) => members.retain(|key, member| {
+            let below = Question::path_below(path, key);
+            any |= below.is_some_and(|it| it.is_empty() || remove(member, it));
+            below != Some("")
+        }),
+        _ => {}
     }
+    any
 }
 
 #[cfg(test)]

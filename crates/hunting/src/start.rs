@@ -96,7 +96,7 @@ pub async fn start(
         final_counts: None,
         revision: None,
     };
-    let (own, role, shelf) = (ledger.clone(), token.role, Arc::clone(shelf));
+    let (own, token, shelf) = (ledger.clone(), token.clone(), Arc::clone(shelf));
     let fleet = FleetNow { registry: fleet.current().await, snapshot };
     let change = run_blocking(move || {
         // These are never asked, so they count as failed.
@@ -110,7 +110,7 @@ pub async fn start(
         let select = terms.select.as_ref().map_or(String::new(), |it| format!(", select {it}"));
         let subject = format!("{name} (where {}{select})", terms.expression);
         let change = definition.write(tables::audited(started_by, "hunt.start", &subject));
-        let change = take_place(&own, change, &definition, role)?;
+        let change = take_place(&own, change, &definition, &token)?;
         let change = lists::hold(
             &own,
             change.put(tables::HUNT_HOSTS, &id, tables::pack(&hosts)),
@@ -275,18 +275,18 @@ fn take_place(
     ledger: &Ledger,
     change: Change,
     new: &Definition,
-    role: Role,
+    by: &Token,
 ) -> Result<Change, Refusal> {
     let places = Places::read(ledger, tables::HUNT_PLACES)?;
     let mut open = Definition::all(ledger)?;
     open.retain(|it| it.closed.is_none());
-    let ids = Vec::from_iter(open.iter().map(|it| (it.id(), it.started_by == new.started_by)));
+    let ids = Vec::from_iter(open.iter().map(|it| (it.id(), by.is(&it.started_by))));
     let holders = |only_own: bool| {
         HashSet::from_iter(ids.iter().filter(|it| it.1 || !only_own).map(|it| &it.0.0[..]))
     };
-    let (id, own) = (new.id().0, format!("of/{}", new.started_by));
+    let (id, own) = (new.id().0, format!("of/{}", by.name.to_lowercase()));
     let change = places.take(change, ("all", MAX_OPEN), &holders(false), &id);
-    let change = match role {
+    let change = match by.role {
         Role::Admin => change,
         _ => {
             change.and_then(|it| places.take(it, (&own, MAX_OPEN_PER_ANALYST), &holders(true), &id))

@@ -3,6 +3,7 @@
 //! The walk follows the values that hold the part, through members, list items and loop variables.
 //! Any other use of such a value counts as reading the part, so the result errs only towards yes.
 
+use crate::Question;
 use crate::operators::Operator;
 use crate::plan::{Goal, Node};
 use crate::value::Literal;
@@ -73,13 +74,23 @@ impl<'a> Walk<'a> {
     }
 }
 
-/// A key is matched against the path's text and not against one step, since a key may have dots.
-/// Both are in lower case, since some maps ignore it.
 fn member<'a>(whole: Holds<'a>, key: &[u8]) -> Result<Holds<'a>, Read> {
-    let key = str::from_utf8(key).expect("keys come from the expression's text").to_lowercase();
-    match whole.and_then(|path| path.strip_prefix('*').or(path.strip_prefix(&key))) {
+    let key = str::from_utf8(key).expect("keys come from the expression's text");
+    match whole.and_then(|path| Question::path_below(path, key)) {
         Some("") => Err(Read),
-        rest => Ok(rest.and_then(|rest| rest.strip_prefix('.'))),
+        rest => Ok(rest),
+    }
+}
+
+impl Question {
+    /// What is left of a path of [`Self::reads`] below the member with this key, if it leads there. It is
+    /// empty if that member is the part itself.
+    ///
+    /// A key is matched against the path's text and not against one step, since a key may have dots.
+    /// `path` must be in lower case, since some maps ignore case.
+    pub fn path_below<'a>(path: &'a str, key: &str) -> Option<&'a str> {
+        let rest = path.strip_prefix('*').or_else(|| path.strip_prefix(&key.to_lowercase()))?;
+        if rest.is_empty() { Some(rest) } else { rest.strip_prefix('.') }
     }
 }
 

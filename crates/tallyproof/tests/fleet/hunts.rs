@@ -469,3 +469,24 @@ fn a_slow_clock_does_not_make_a_host_that_has_just_started_look_settled() {
         std::thread::sleep(std::time::Duration::from_secs(3));
     }
 }
+
+#[test]
+fn a_hunt_finds_a_whole_list_keeps_a_number_in_csv_and_hides_a_fact_however_its_key_is_spelled() {
+    let rig = Rig::start(3, 1, 1);
+    rig.set_facts("h0", json!({"app": {"db.password": "hunter2", "Code": "hunter2", "n": -5}}));
+    eventually("the agent has read that", || rig.ask("app.n == -5").1["count"] == 1);
+    for (name, select) in [("list", "[app.n, 1]"), ("number", "app.n"), ("all", "*")] {
+        rig.run(&["hunt", "start", name, "true", "--select", select]);
+        await_field(&rig, name, "matched", 1);
+    }
+    let found =
+        ["[-5, 1]", "[-5]", "1"].map(|it| rig.run(&["hunt", "show", "list", "--value", it]));
+    assert_eq!(found, ["h0", "", "h0"]);
+    rig.run(&["hunt", "export", "number", "-o", "rows.csv"]);
+    assert!(fs::read_to_string(rig.path("rows.csv")).unwrap().contains(",-5,matched"));
+
+    ["app.db.password", "app.code"].iter().for_each(|it| _ = rig.run(&["sensitive", "mark", it]));
+    let reader = rig.client_for("rob", &["--role", "reader"]);
+    let row: Value = reader.get("/v1/hunts/all/rows").unwrap().json().unwrap();
+    assert_eq!(row["value"]["app"], json!({"n": -5}));
+}

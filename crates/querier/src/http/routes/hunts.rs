@@ -65,7 +65,7 @@ pub struct WhichHosts {
     /// Of the pending hosts, only those that stand so now, or did when it closed.
     #[param(inline)]
     why: Option<Pending>,
-    /// Of the matches, only those that have this element, given as JSON.
+    /// Of the matches, only those whose value is this, or has it as an element, given as JSON.
     value: Option<String>,
 }
 
@@ -361,22 +361,15 @@ impl RowFormat {
             return Ok(());
         }
         let Row { host, store, region, answered_at, value, partial, error, proof, state, .. } = row;
-        let text = serde_json::from_str(value.get()).unwrap_or_else(|_| value.get().to_string());
+        // Only text can be a formula, and a negative number must stay one.
+        let text = serde_json::from_str::<String>(value.get());
+        let text = text.map_or_else(|_| value.get().into(), |it| not_formula(&it));
         let (signed, error) = (proof.is_some().to_string(), error.clone().unwrap_or_default());
         let state = serde_json::json!(state).as_str().unwrap_or_default().to_string();
-        let cells = [
-            host,
-            store,
-            region,
-            answered_at,
-            &signed,
-            &partial.to_string(),
-            &error,
-            &text,
-            &state,
-        ];
+        let about = [host, store, region, answered_at, &signed, &partial.to_string(), &error];
+        let cells = about.map(|it| not_formula(it)).into_iter().chain([text, state]);
         let mut csv = csv::WriterBuilder::new().terminator(csv::Terminator::CRLF).from_writer(to);
-        csv.write_record(cells.map(|it| not_formula(it)))?;
+        csv.write_record(cells)?;
         csv.flush()
     }
 }
