@@ -51,7 +51,11 @@ test("a stack's rarest value leads to its host, and a hunt to one that was off",
   await lab.fault("heal");
   await page.getByText("No host is pending").waitFor();
   await page.getByRole("link", { name: "till-97" }).waitFor();
+  await page.getByText("had only just started, so it stays open").waitFor();
   await photograph(page, "hunt");
+  page.once("dialog", (dialog) => dialog.accept());
+  await page.getByRole("button", { name: "Stop" }).click();
+  await page.getByRole("link", { name: "Hunt again" }).waitFor();
   await page.getByRole("link", { name: "till-97" }).click();
   await page.getByRole("button", { name: "All facts" }).click();
   await page.getByText('"host": "till-97"').waitFor();
@@ -92,8 +96,13 @@ test("a closed hunt keeps its reasons, and its name starts no other", async (t) 
 
 test("the values of a hunt that follows its matches lose those that are fixed", async (t) => {
   const tills = hosts.slice(0, 5);
-  await lab.setFacts(tills.map((it) => ({ ...it, facts: { jar: `${it.host}.jar` } })));
-  const terms = ["has(jar)", "--select", "jar", "--until-no", "--settle", "1s"];
+  await lab.setFacts(
+    tills.map((it) => ({
+      ...it,
+      facts: { services: ["old", `${it.host}.jar`] },
+    })),
+  );
+  const terms = ["'old' in services", "--select", "services", "--until-no", "--settle", "1s"];
   await lab.tallyproof("hunt", "start", "fix", ...terms);
   const page = await signedIn(t, browser, lab, "hunts");
   await page.getByRole("link", { name: "fix" }).click();
