@@ -3,11 +3,10 @@
 use crate::error::{EvalError, Failure, Outcome};
 use crate::fact::FACT_GAPS;
 use crate::functions::Function;
-use crate::gaps::{self, Gaps};
+use crate::gaps::{self, Gaps, unread};
 use crate::installed::Choices;
 use crate::kind::Kind;
 use crate::library::MAX_ARGUMENTS;
-use crate::library_names::LibraryName;
 use crate::list::hits::{Hits, NOTING_STEPS};
 use crate::list::{self, Lists};
 use crate::marks::Mark;
@@ -15,9 +14,10 @@ use crate::meter::Meter;
 use crate::operators::{self, Operator};
 use crate::packed::PackedMap;
 use crate::plan::{Goal, Loop, MAX_NESTED_LOOPS, Node};
+use crate::texts;
+use crate::texts::library_names::LibraryName;
 use crate::value::{List, Map, Value};
 use crate::version::{in_each_reading, readings_in, without_epoch};
-use crate::{texts, unread};
 
 pub fn verdict<'a>(
     plan: &'a Node,

@@ -3,9 +3,12 @@
 //! Each node is evaluated as usual, on the known items. If an operand was such a list, the result
 //! stands only where no further item could change it.
 
+pub mod unread;
+
 use std::cell::Cell;
 use std::cmp::Ordering;
 
+use self::unread::UNREAD;
 use crate::error::{Failure, Outcome};
 use crate::evaluate::{self, Scope};
 use crate::fact::FACT_GAPS;
@@ -16,7 +19,6 @@ use crate::operators::Operator;
 use crate::packed::PackedMap;
 use crate::plan::{Goal, Loop, Node};
 use crate::signature_sources::{Sought, Source};
-use crate::unread::UNREAD;
 use crate::value::{List, Map, Value};
 
 pub struct Gaps<'a> {

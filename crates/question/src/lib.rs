@@ -36,7 +36,6 @@ mod kind;
 mod known_part;
 mod labels;
 mod library;
-mod library_names;
 mod lint;
 pub mod list;
 mod lower;
@@ -60,7 +59,6 @@ mod spelled;
 pub mod spelling;
 mod suggest;
 mod texts;
-mod unread;
 mod value;
 mod version;
 
@@ -69,7 +67,6 @@ pub use ecosystem::Ecosystem;
 pub use error::{EvalError, QuestionError};
 pub use fact::{FACT_GAPS, Fact};
 pub use host::Host;
-pub use library_names::{BEFORE_CLUES, GO_COMMANDS, GO_LIBRARY, is_surely_named};
 pub use lint::{Lint, lint, refuse_slips};
 pub use list::Lists;
 pub use on_demand::{DELETED_LIBRARIES, LIBRARIES, SYSTEM_PACKAGES};
@@ -79,6 +76,7 @@ pub use seen::{Container, Covered, Record, Rows, SEEN, SEEN_LISTS};
 pub use shapes::LOCAL_PROTOCOLS;
 pub use signature_sources::SIGNATURE_SOURCES;
 pub use suggest::nearest;
+pub use texts::library_names::{BEFORE_CLUES, GO_COMMANDS, GO_LIBRARY, is_surely_named};
 pub use version::{BETWEEN_READINGS, Scheme, UNKNOWN_READING, compare_versions};
 
 /// The longest expression, so that a signed query fits one datagram.

@@ -3,11 +3,11 @@
 
 use std::collections::BTreeMap;
 
+use crate::gaps::unread::UNREAD;
 use crate::installed::VERSIONS;
 use crate::marks::{self, items, member, text};
 use crate::packed::extend::{Cell, Extended, ListWriter, write_map};
 use crate::seen::{may_notice, other_gaps};
-use crate::unread::UNREAD;
 use crate::value::{Map, Value};
 use crate::{Container, Covered, FACT_GAPS, Host, Question, Record, Rows, packed, shapes};
 

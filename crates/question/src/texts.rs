@@ -1,11 +1,13 @@
 //! Equality and search, for texts that are [marked](crate::marks) or [spelled](crate::spelled).
 
+pub mod library_names;
+
 use std::net::Ipv6Addr;
 
 use memchr::memmem;
 
+use self::library_names::LibraryName;
 use crate::error::{Failure, Outcome};
-use crate::library_names::LibraryName;
 use crate::marks::{KEPT_NAME_BYTES, Mark};
 use crate::meter::Meter;
 use crate::spelled::{Edge, Part, Spelled};

@@ -3,10 +3,10 @@
 use chrono::{DateTime, FixedOffset, TimeDelta};
 
 use crate::kind::Kind;
-use crate::library_names::BEFORE_CLUES;
 use crate::marks::Mark;
 use crate::packed::{PackedList, PackedMap};
 use crate::spelled::Spelled;
+use crate::texts::library_names::BEFORE_CLUES;
 use crate::version::Origin;
 
 #[derive(Clone, Copy, Debug)]

@@ -8,7 +8,7 @@ use object::{Object, ObjectSection, ObjectSegment, ReadCache, ReadCacheOps};
 use tallyproof_question::{BETWEEN_READINGS, Ecosystem, GO_COMMANDS, GO_LIBRARY, UNKNOWN_READING};
 
 use super::Library;
-use super::manifests::is_plausible;
+use super::words::is_plausible;
 
 const MAGIC: &[u8] = b"\xff Go buildinf:";
 const HEADER_BYTES: usize = 32;

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use tallyproof_question::{BETWEEN_READINGS, Ecosystem, is_surely_named};
 
 use super::Library;
-use super::manifests::{field, is_plausible, names};
+use super::words::{field, is_plausible, names};
 
 pub const MANIFEST: &str = "META-INF/MANIFEST.MF";
 /// Libraries that have been widely attacked, each with a class that stays when it is merged into

@@ -2,14 +2,13 @@
 
 use serde::Deserialize;
 use serde_json::Value;
-use tallyproof_question::{BEFORE_CLUES, Ecosystem};
+use tallyproof_question::Ecosystem;
 
 use super::Library;
 use super::jars::Jar;
+use super::words::{self, field, is_plausible};
 
 pub const MAX_MANIFEST_BYTES: u64 = 4 << 20;
-/// No registry takes a longer name or version.
-const MAX_WORD_BYTES: usize = 256;
 
 /// Each with what its path alone says. That is listed if the file is damaged, so that a question
 /// about this one library fails, and all others are still answered.
@@ -26,14 +25,9 @@ pub enum Manifest {
     Python(Option<Library>),
 }
 
-/// A path's names, from its end.
-pub fn names(path: &str) -> impl Iterator<Item = &str> {
-    path.rsplit(['/', std::path::MAIN_SEPARATOR])
-}
-
 impl Manifest {
     pub fn at(path: &str) -> Option<Self> {
-        let mut names = names(path);
+        let mut names = words::names(path);
         let mut next = || names.next().unwrap_or_default();
         let is_pythons = |it: &str| it.ends_with(".dist-info") || it.ends_with(".egg-info");
         match next() {
@@ -44,7 +38,7 @@ impl Manifest {
                     .then(|| Self::Maven(Some(Library::new(Ecosystem::Maven, &name, None))))
             }
             "MANIFEST.MF" => (next() == "META-INF").then(|| Self::Jar(next().into())),
-            "package.json" => Some(Self::of_npm(&Vec::from_iter(self::names(path).skip(1)))),
+            "package.json" => Some(Self::of_npm(&Vec::from_iter(words::names(path).skip(1)))),
             "METADATA" | "PKG-INFO" => match next() {
                 "EGG-INFO" => Some(Self::Python(None)),
                 directory => is_pythons(directory).then(|| Self::Python(named_after(directory))),
@@ -108,18 +102,6 @@ fn vendored(library: Library, package: &str, folder: &str) -> Vec<Library> {
     let is_renamed = library.name.strip_prefix(folder).is_some_and(|it| it.starts_with('-'));
     let original = is_renamed.then(|| Library::new(Ecosystem::Npm, folder, None));
     [library].into_iter().chain(original).filter(|_| !is_an_entry_point).collect()
-}
-
-pub fn is_plausible(library: &Library) -> bool {
-    let is_a_word =
-        |it: &String| !it.is_empty() && it.len() <= MAX_WORD_BYTES && !it.contains(BEFORE_CLUES);
-    is_a_word(&library.name) && library.version.iter().all(is_a_word)
-}
-
-/// The value of the first line that gives `key` one.
-pub fn field<'a>(text: &'a str, key: &str) -> Option<&'a str> {
-    let pairs = text.lines().filter_map(|it| it.split_once([':', '=']));
-    pairs.filter(|it| it.0.trim_end().eq_ignore_ascii_case(key)).map(|it| it.1.trim()).next()
 }
 
 fn in_properties(text: &str) -> Option<Library> {

@@ -10,6 +10,7 @@ mod index;
 mod jars;
 mod kinds;
 mod manifests;
+mod words;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -267,7 +268,7 @@ impl<'a> Search<'a> for LibrarySearch<'a> {
 
     fn examine(&mut self, entry: &Entry) -> io::Result<Outcome> {
         let path = entry.name();
-        let name = manifests::names(&path).next().unwrap_or_default();
+        let name = words::names(&path).next().unwrap_or_default();
         let manifest = Manifest::at(&path);
         if let Some(library) = jars::told_by(&path) {
             let libraries = vec![Library::new(Ecosystem::Maven, library, None)];

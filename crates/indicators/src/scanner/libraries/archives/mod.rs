@@ -12,7 +12,8 @@ use tallyproof_question::Ecosystem;
 
 use super::jars::{self, Jar};
 use super::kinds::{self, Kind, START_BYTES};
-use super::manifests::{MAX_MANIFEST_BYTES, Manifest, names};
+use super::manifests::{MAX_MANIFEST_BYTES, Manifest};
+use super::words::names;
 use super::{Contents, Library, Unread, go};
 
 const MAX_DEPTH: usize = 8;
