@@ -17,12 +17,15 @@ class Config(msgspec.Struct, forbid_unknown_fields=True):
     url: Sequence[str] = ()
     token: str = ""
     ca_cert: str | None = None
+    proxy: str | None = None
 
 
 def discover(
     url: str | Sequence[str] | None, token: str | None, ca_cert: PathLike | None, file: PathLike | None
 ) -> Config:
     """Takes each setting from its argument, or else the environment, or else the file."""
+    if file is None:
+        file = os.environ.get("TALLYPROOF_CONFIG") or None
     home = os.environ.get("XDG_CONFIG_HOME") or os.path.expanduser("~/.config")
     path = Path(home, "tallyproof/client.toml") if file is None else Path(file)
     saved = load(path) if file is not None or os.path.exists(path) else Config()
@@ -43,7 +46,7 @@ def discover(
         raise ConfigError("no token: set TALLYPROOF_TOKEN")
     if not (token.isascii() and token.isprintable()):
         raise ConfigError("the token has characters that no token has: copy it again")
-    return Config(urls, token, os.fspath(ca_cert) if ca_cert else None)
+    return Config(urls, token, os.fspath(ca_cert) if ca_cert else None, saved.proxy)
 
 
 def load(path: Path) -> Config:

@@ -8,11 +8,12 @@ from dataclasses import dataclass
 from queue import Empty, SimpleQueue
 from threading import Thread
 from typing import TypeVar
-from urllib.parse import quote, urlencode
+from urllib.parse import SplitResult, quote, unquote, urlencode
 
 import msgspec
 import urllib3
 
+from . import proxy
 from .config import Config
 from .errors import ConfigError, Refused, Unavailable
 from .results import Json, NeitherTrueNorFalse
@@ -116,6 +117,15 @@ def in_background(work: Callable[..., object], *arguments: object) -> None:
     Thread(target=work, args=arguments, daemon=True).start()
 
 
+def pool_through(via: SplitResult | None, tls: ssl.SSLContext) -> urllib3.PoolManager:
+    if via is None:
+        return urllib3.PoolManager(1, ssl_context=tls, maxsize=64, retries=False)
+    credentials, _, address = via.netloc.rpartition("@")
+    headers = urllib3.make_headers(proxy_basic_auth=unquote(credentials) or None)
+    url = f"http://{address}"
+    return urllib3.ProxyManager(url, 1, proxy_headers=headers, ssl_context=tls, maxsize=64, retries=False)
+
+
 class Transport:
     def __init__(self, config: Config) -> None:
         try:
@@ -123,11 +133,12 @@ class Transport:
         except OSError as error:
             raise ConfigError(f"cannot read a certificate from {config.ca_cert}: {error}") from error
         self._urls, self._token = config.url, config.token
-        self._pools = urllib3.PoolManager(len(config.url), ssl_context=tls, maxsize=64, retries=False)
+        self._pools = [pool_through(proxy.choose(config.proxy, url), tls) for url in config.url]
         self.preferred = 0
 
     def close(self) -> None:
-        self._pools.clear()
+        for pool in self._pools:
+            pool.clear()
 
     def in_order(self) -> list[int]:
         """The queriers, from the one that last gave a usable reply."""
@@ -218,7 +229,7 @@ class Transport:
         waits = urllib3.Timeout(connect=timeout if data else min(timeout, CONNECT_TIMEOUT_S), read=timeout)
 
         def exchange() -> Reply:
-            response = self._pools.request(
+            response = self._pools[querier].request(
                 method, url + path, body=data, headers=headers, timeout=waits, redirect=False, preload_content=False
             )
             if watcher and response.headers.get("Content-Type", "").startswith(EVENTS):
