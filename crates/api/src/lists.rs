@@ -122,6 +122,10 @@ pub struct PublishedList {
 }
 
 impl PublishedList {
+    pub fn tests(&self) -> Vec<String> {
+        tests_of(&self.name, self.kind, &self.looked_for_in)
+    }
+
     /// Whether nothing but its name says that it is of the file `name`.
     pub fn is_unclaimed_by(&self, name: &str) -> bool {
         self.family.is_none() && self.name != name
@@ -156,20 +160,23 @@ pub struct AllLists {
 
 impl From<PublishedList> for ShownList {
     fn from(list: PublishedList) -> Self {
-        let starts = match list.kind {
-            ListKind::Addresses => vec!["seen.connections.exists(c, c.remote_address".into()],
-            ListKind::Domains => vec!["seen.domains.exists(d, d.name".into()],
-            ListKind::Hashes => vec!["seen.processes.exists(p, p.sha256".into()],
-            ListKind::Text => Vec::new(),
-            ListKind::Packages => {
-                list.looked_for_in.iter().map(|it| format!("{it}.exists(p, p")).collect()
-            }
-        };
-        let tests =
-            starts.iter().map(|it: &String| format!("{it} in {})", written_name(&list.name)));
-        let expression = tests.reduce(|all, test| format!("{all} || {test}"));
+        let expression = Some(list.tests().join(" || ")).filter(|it| !it.is_empty());
         Self { list, expression, entries: None }
     }
+}
+
+/// The questions, one of which is true of a host that has touched an entry of such a list.
+pub fn tests_of(name: &str, kind: ListKind, looked_for_in: &[impl AsRef<str>]) -> Vec<String> {
+    let starts = match kind {
+        ListKind::Addresses => vec!["seen.connections.exists(c, c.remote_address".into()],
+        ListKind::Domains => vec!["seen.domains.exists(d, d.name".into()],
+        ListKind::Hashes => vec!["seen.processes.exists(p, p.sha256".into()],
+        ListKind::Text => Vec::new(),
+        ListKind::Packages => {
+            looked_for_in.iter().map(|it| format!("{}.exists(p, p", it.as_ref())).collect()
+        }
+    };
+    starts.iter().map(|it: &String| format!("{it} in {})", written_name(name))).collect()
 }
 
 /// The name of one of the lists that a file of several kinds gives.

@@ -93,6 +93,9 @@ pub struct Monitor {
     /// The names of the webhook's extra headers. Only admins see them.
     #[serde(default)]
     pub header_names: Vec<String>,
+    /// What its checks ask, if `where` is about all of an advisory's lists, and that has gained a kind of entry.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub asks: Option<String>,
     /// Only in the reply to a PUT with a webhook.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub secret: Option<String>,
@@ -130,8 +133,8 @@ pub struct Monitor {
     /// Its count for a table, with a `+` if more may match.
     #[serde(default)]
     pub figure: Option<String>,
-    /// Up to 100 hosts that matched before, and are now unheard, switched off or fail the question.
-    /// Each counts as a match until it says no, or is excused or revoked.
+    /// Up to 100 hosts that matched before, and are now unheard, switched off, revoked or fail the question.
+    /// Each counts as a match until it says no or is excused, even if it is revoked.
     pub unconfirmed_hosts: Vec<String>,
     /// How many such hosts there are in all.
     #[serde(default)]

@@ -10,6 +10,7 @@ pub mod delivery;
 pub mod destination;
 mod draft;
 pub mod event_log;
+pub mod family;
 mod group;
 mod heard;
 pub mod heartbeat;
@@ -123,7 +124,9 @@ pub async fn set(
         sensitive::check_question(ledger, by, &question)?;
         owners::check_settings(tokens, by, &new)?;
         let change = tables::audited(&by.name, "monitor.set", &subject);
-        let definition = Definition::new(name, &new, by, old.map(|old| &old.definition));
+        let before = old.map(|old| &old.definition);
+        let mut definition = Definition::new(name, &new, by, before);
+        definition.follows = family::covered(&definition, before, &lists::all(ledger)?);
         let mut change = change.put(DEFINITIONS, name, tables::encode(&definition));
         let Some(old) = old else { return owners::take_place(ledger, by, &definition, change) };
         let mut state = old.state.clone();
@@ -157,7 +160,7 @@ pub async fn set(
     .await?;
     let stored = read(ledger, name)?.ok_or_else(|| Refusal::unavailable("try again"))?;
     let secret = stored.definition.webhook.as_ref().filter(|_| by.role == Role::Admin);
-    Ok(Monitor { secret: secret.map(|it| it.secret.clone()), ..stored.view(ledger, by.role)? })
+    Ok(Monitor { secret: secret.map(|it| it.secret.clone()), ..view(ledger, &stored, by.role)? })
 }
 
 /// Deletes a monitor and its history. The answers that it saved stay.
@@ -183,7 +186,7 @@ pub async fn delete(ledger: &Ledger, by: &Token, name: &str) -> Result<(), Refus
     .await
 }
 
-/// Has a monitor's open alarm wait for these hosts no longer.
+/// Has a monitor count these hosts, or wait for them, no longer.
 pub async fn excuse(
     ledger: &Ledger,
     fleet: Arc<Fleet>,
@@ -201,11 +204,17 @@ pub async fn excuse(
 
 /// Every monitor in this querier's copy, with the details that `role` may see.
 pub fn list(ledger: &Ledger, role: Role) -> Result<Vec<Monitor>, Refusal> {
-    read_all(ledger)?.iter().map(|stored| stored.view(ledger, role)).collect()
+    read_all(ledger)?.iter().map(|stored| view(ledger, stored, role)).collect()
 }
 
 pub async fn show(ledger: &Ledger, role: Role, name: &str) -> Result<Monitor, Refusal> {
-    find(ledger, name).await?.view(ledger, role)
+    view(ledger, &find(ledger, name).await?, role)
+}
+
+fn view(ledger: &Ledger, stored: &Stored, role: Role) -> Result<Monitor, Refusal> {
+    let asks = family::question(ledger, &stored.definition)?;
+    let asks = (asks != stored.definition.expression).then_some(asks);
+    Ok(Monitor { asks, ..stored.view(ledger, role)? })
 }
 
 pub async fn history(ledger: &Ledger, name: &str, limit: usize) -> Result<MonitorHistory, Refusal> {

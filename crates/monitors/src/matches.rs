@@ -1,4 +1,6 @@
-//! The hosts that a monitor takes to match: each one that has, until it says no or is revoked.
+//! The hosts that a monitor takes to match: each one that has, until it says no or is excused.
+//!
+//! Revoking a host does not cure it, and only stops it from saying so.
 
 use std::collections::BTreeMap;
 
@@ -37,7 +39,7 @@ impl Matches {
         let before = AgentSet::from_iter(set_aside.iter().map(present).chain(counted.iter()));
         // No sweep waits for a host that is ruled out, and its no may come from its labels alone.
         let (mut rules_out, matched) = (verdicts.ruling_out(), &verdicts.statement.hosts.matched);
-        let others = before.iter().filter(|&it| !verdicts.has_left(it) && !matched.contains(it));
+        let others = before.iter().filter(|&it| !matched.contains(it));
         let (ruled_out, mut unconfirmed): (Vec<_>, _) = others.partition(|&it| rules_out(it));
         unconfirmed.retain(|&it| {
             matches!(verdicts.of(it), None | Some(Verdict::Error | Verdict::Lacking))

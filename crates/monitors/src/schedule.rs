@@ -26,6 +26,7 @@ use tokio::sync::broadcast::Receiver;
 use tokio::task::JoinSet;
 
 use super::draft::Draft;
+use super::family;
 use super::group::{Share, group_of};
 use super::heard::Heard;
 use super::late::{News, RecentChecks, Recorded};
@@ -119,6 +120,9 @@ impl Schedule {
             self.take_late_verdicts(&mut late).await;
             let now = Timestamp::now();
             let all = self.monitors().await;
+            if let Ok(true) = upgrade::note_families(&self.ledger, &all).await {
+                continue;
+            }
             let names = HashSet::<_>::from_iter(all.iter().map(|it| &it.definition.name));
             self.progress().followed.retain(|name, _| names.contains(name));
             let capacity = self.standing.overlay.read(Querier::capacity).await;
@@ -379,9 +383,10 @@ impl Schedule {
     /// analysts, since a group fits one sweep, and [`Self::run`] rests between groups.
     async fn collect(&self, definition: &Definition) -> Result<Counted, Refusal> {
         let (name, began) = (format!("{ASKER}{}", definition.owner()), Instant::now());
+        let question = family::question(&self.ledger, definition)?;
         loop {
             let asker = Asker { held: 0, name: name.clone(), goes_first: true, watched: None };
-            let request = request(ASKER.into(), definition);
+            let request = request(ASKER.into(), &question, definition);
             match self.pipeline.collect_as(asker, &request).await {
                 Err(refusal) if refusal.is_overload() && began.elapsed() < RETRY_FOR => {
                     tokio::time::sleep(RETRY_EVERY).await;
@@ -394,7 +399,7 @@ impl Schedule {
     /// Returns the answer's ID if it was saved. An alarm goes out even if it was not.
     async fn save(&self, monitor: &Stored, counted: Counted) -> Option<String> {
         let asker = format!("{ASKER}{}", monitor.definition.name);
-        let request = request(asker, &monitor.definition);
+        let request = request(asker, &counted.answer.expression, &monitor.definition);
         let json = self.pipeline.save(&request, counted).await.ok()?;
         let answer: Answer = serde_json::from_slice(&json).ok()?;
         answer.saved.then(|| answer.id.to_string())
@@ -418,9 +423,9 @@ fn are_in_turn(evidence: [Bytes; 2]) -> bool {
     (first.querier, first.boot) == (second.querier, second.boot) && first.number < second.number
 }
 
-fn request(asker: String, monitor: &Definition) -> pipeline::Request {
+fn request(asker: String, question: &str, monitor: &Definition) -> pipeline::Request {
     let options = AskOptions { since_s: monitor.since_s, ..AskOptions::default() };
-    pipeline::Request::plain(Prompt::new(&monitor.expression, options), asker, Instant::now())
+    pipeline::Request::plain(Prompt::new(question, options), asker, Instant::now())
 }
 
 #[cfg(test)]

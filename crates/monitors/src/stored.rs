@@ -1,5 +1,7 @@
 //! A monitor's rows in the ledger.
 
+use std::collections::BTreeSet;
+
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use tallyproof_api::explain;
@@ -42,6 +44,9 @@ pub struct Definition {
     pub expression: String,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub since_s: Option<u32>,
+    /// See [`super::family`]. `None` if it reads no list, or an earlier release set it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub follows: Option<BTreeSet<String>>,
     pub every_s: u32,
     pub above: u32,
     pub webhook: Option<Webhook>,
@@ -138,6 +143,7 @@ impl Definition {
             id: old.map_or_else(|| hex::encode(rand::random::<[u8; 12]>()), |old| old.id.clone()),
             expression: new.expression.clone(),
             since_s: new.since_s,
+            follows: None,
             every_s: new.every_s,
             above: new.above,
             webhook,
@@ -151,6 +157,10 @@ impl Definition {
     /// The question, and the count above which it fires.
     pub fn rule(&self) -> (&str, u32) {
         (&self.expression, self.above)
+    }
+
+    pub fn may_read_lists(&self) -> bool {
+        self.expression.contains("lists")
     }
 
     pub fn url(&self) -> Option<&str> {
@@ -261,6 +271,7 @@ impl Stored {
         let own_warnings =
             [overdue.then(|| OVERDUE.into()), sight::mistake_in(&definition.expression)];
         Ok(Monitor {
+            asks: None,
             health,
             blind_spot,
             badges: explain::monitor_badges(state.alarm(), blind_spot),

@@ -1,11 +1,13 @@
-//! An alarm that an earlier release left open lacks some of its sets of hosts. They are pieced together
-//! from its saved answers.
+//! What monitors of earlier releases lack. An open alarm's sets of hosts are pieced together from its saved
+//! answers.
 
 use std::sync::Arc;
 
 use jiff::SignedDuration;
 use tallyproof_api::monitor::{Check, Event, EventType};
-use tallyproof_ledger::Ledger;
+use tallyproof_ledger::{Change, Ledger};
+use tallyproof_membership::restore::gate::Gate;
+use tallyproof_published::lists;
 use tallyproof_registry::Registry;
 use tallyproof_serving::blocking::run_blocking;
 use tallyproof_serving::deadlines::ledger_deadline;
@@ -13,12 +15,32 @@ use tallyproof_serving::refusal::Refusal;
 use tallyproof_sketch::{AgentSet, HostLists, HostState};
 use tallyproof_tables as tables;
 
+use super::family;
 use super::memory::Memory;
 use super::state::State;
-use super::stored::{CHECKS, EVENTS, rows_of};
+use super::stored::{CHECKS, DEFINITIONS, Definition, EVENTS, Stored, rows_of};
 
 /// An event is made within this long of the start of its check.
 const EVENT_WITHIN: SignedDuration = SignedDuration::from_secs(30);
+
+/// Saves which families of lists each monitor follows, where that has yet to be decided. Returns whether
+/// there was any.
+pub async fn note_families(ledger: &Ledger, monitors: &[Stored]) -> Result<bool, Refusal> {
+    let is_old = |it: &&Stored| it.definition.follows.is_none() && it.definition.may_read_lists();
+    let old = Vec::from_iter(monitors.iter().filter(is_old));
+    // While a restore is under way, writing a row would keep a keepsake's from coming back.
+    if old.is_empty() || !Gate::read(ledger)?.is_open() {
+        return Ok(false);
+    }
+    let (lists, mut change) = (lists::all(ledger)?, Change::new());
+    for Stored { definition, revision, .. } in old {
+        let (name, follows) = (&definition.name, family::covered(definition, None, &lists));
+        let row = tables::encode(&Definition { follows, ..definition.clone() });
+        change = change.expect(DEFINITIONS, name, Some(*revision)).put(DEFINITIONS, name, row);
+    }
+    ledger.change(change, ledger_deadline()).await?;
+    Ok(true)
+}
 
 /// Fills in what `memory` and `state` lack. Where the answer is no longer there, the set is empty, and
 /// so every host is awaited.

@@ -41,11 +41,12 @@ impl Verdicts {
         Ok(Self { statement, registry, lists, doubted })
     }
 
-    /// `None` if the host was not heard. One that had left the registry counts as a no. A no that
-    /// cannot be believed counts as a failure.
+    /// `None` if the host was not heard, as when it had left the registry. A no that cannot be believed
+    /// counts as a failure.
     pub fn of(&self, agent: AgentId) -> Option<Verdict> {
         // A new leader may still sweep with a registry from before the host was enrolled.
-        self.entry(agent).filter(|it| it.since <= self.statement.registry_version)?;
+        self.entry(agent)
+            .filter(|it| it.since <= self.statement.registry_version && !self.has_left(agent))?;
         Some(match self.statement.hosts.verdict(agent)? {
             Verdict::NoMatch if self.doubted.contains(agent) => Verdict::Error,
             verdict => verdict,

@@ -1,6 +1,6 @@
 //! Hosts that a person has excused from one alarm, such as a till that died during it.
 //!
-//! Unlike revoking, this needs no admin, and leaves the host in every answer's interval.
+//! It is the only way for a match that cannot answer, even a revoked one, to stop counting.
 
 use std::collections::HashSet;
 
@@ -8,6 +8,7 @@ use tallyproof_api::monitor::Excuse;
 use tallyproof_api::token::Token;
 use tallyproof_ledger::{Change, Ledger};
 use tallyproof_membership::registry::Fleet;
+use tallyproof_registry::AgentId;
 use tallyproof_serving::refusal::Refusal;
 use tallyproof_sketch::AgentSet;
 use tallyproof_tables as tables;
@@ -19,7 +20,7 @@ use super::stored::{STATES, Stored};
 
 const MAX_NAMES: usize = 1000;
 
-/// The members that `excuse` names.
+/// The hosts that `excuse` names, with all that have had those names or been in those stores.
 pub fn hosts_of(fleet: &Fleet, Excuse { hosts, stores }: &Excuse) -> Result<AgentSet, Refusal> {
     if !(1..=MAX_NAMES).contains(&(hosts.len() + stores.len())) {
         return Err(Refusal::bad_request(format!("name from 1 to {MAX_NAMES} hosts and stores")));
@@ -27,9 +28,9 @@ pub fn hosts_of(fleet: &Fleet, Excuse { hosts, stores }: &Excuse) -> Result<Agen
     let registry = fleet.registry();
     let unknown = |kind, name| Refusal::not_found(format!("no enrolled {kind} is named {name:?}"));
     let host = |name| {
-        let latest = fleet.agents_named(&registry, name).pop();
-        let member = latest.filter(|it| registry.agents[it.index()].until.is_none());
-        member.ok_or_else(|| unknown("host", name))
+        Some(fleet.agents_named(&registry, name))
+            .filter(|it| !it.is_empty())
+            .ok_or_else(|| unknown("host", name))
     };
     let store = |name| {
         registry.stores.iter().position(|it| it.name == name).ok_or_else(|| unknown("store", name))
@@ -37,8 +38,9 @@ pub fn hosts_of(fleet: &Fleet, Excuse { hosts, stores }: &Excuse) -> Result<Agen
     let hosts: Vec<_> = hosts.iter().map(String::as_str).map(host).collect::<Result<_, _>>()?;
     let stores: HashSet<_> =
         stores.iter().map(String::as_str).map(store).collect::<Result<_, _>>()?;
-    let in_stores = registry.members().filter(|it| stores.contains(&it.1.store.index()));
-    Ok(in_stores.map(|it| it.0).chain(hosts).collect())
+    let entries = (0..).map(AgentId).zip(&registry.agents);
+    let in_stores = entries.filter(|it| stores.contains(&it.1.store.index()));
+    Ok(in_stores.map(|it| it.0).chain(hosts.into_iter().flatten()).collect())
 }
 
 /// The change that excuses `hosts`, and has the monitor checked at once.
@@ -50,15 +52,22 @@ pub fn grant(
 ) -> Result<Change, Refusal> {
     let name = &definition.name;
     owners::check_owner(by, definition)?;
-    if state.firing_since.is_none() {
-        return Err(Refusal::conflict(format!(
-            "the monitor {name} has no open alarm, so it waits for no host"
-        )));
-    }
     let saved = Memory::read(ledger, name)?;
     let mut memory = saved.clone();
     memory.distrust_a_backup(state);
-    memory.waived = Some(memory.waived.unwrap_or_default().iter().chain(hosts.iter()).collect());
+    if state.firing_since.is_some() {
+        memory.waived =
+            Some(memory.waived.unwrap_or_default().iter().chain(hosts.iter()).collect());
+    } else {
+        // Matches that are too few to fire still count towards the next alarm.
+        memory.matches =
+            memory.matches.map(|it| it.iter().filter(|&it| !hosts.contains(it)).collect());
+        if memory == saved {
+            return Err(Refusal::conflict(format!(
+                "the monitor {name} has no open alarm, and counts none of these hosts"
+            )));
+        }
+    }
     let stores = excuse.stores.iter().map(|it| format!("store {it}"));
     let named = Vec::from_iter(excuse.hosts.iter().cloned().chain(stores)).join(", ");
     let last_check = state.last_check.clone().filter(|_| !state.is_from_backup);

@@ -13,8 +13,7 @@ use tallyproof_api::client::Client;
 use tallyproof_api::explain::{self, Tone};
 use tallyproof_api::figures::number;
 use tallyproof_api::monitor::{
-    self, AlarmState, Delivery, DeliveryState, Excuse, Format, Health, MonitorHistory, Monitors,
-    NewMonitor,
+    self, Delivery, DeliveryState, Excuse, Format, Health, MonitorHistory, Monitors, NewMonitor,
 };
 use tallyproof_daemon::cli::Connection;
 
@@ -259,6 +258,8 @@ fn show(client: &Client, name: &str, limit: usize, json: bool) -> Result<()> {
         format!("{}  {}", paint(style.bold(), state.to_uppercase()), harmless(&monitor.expression)),
         format!("It is {}. It belongs to {}.", rule(&monitor), harmless(&monitor.owner)),
     ];
+    let grown = |it: &String| format!("Its lists have grown, so it asks: {}", harmless(it));
+    lines.extend(monitor.asks.as_ref().map(grown));
     lines.extend(monitor.webhook.as_ref().map(|url| format!("It calls {}", harmless(url))));
     lines
         .extend(monitor.heartbeat_s.map(|it| format!("It sends a heartbeat every {}", period(it))));
@@ -274,7 +275,7 @@ fn show(client: &Client, name: &str, limit: usize, json: bool) -> Result<()> {
         &monitor.awaited_hosts,
         monitor.awaited_count,
     ));
-    if monitor.state != AlarmState::Ok && monitor.unconfirmed_count + monitor.awaited_count > 0 {
+    if monitor.unconfirmed_count + monitor.awaited_count > 0 {
         let name = harmless(name);
         lines.push(format!("If one will not answer: tallyproof monitor excuse {name} HOST"));
     }

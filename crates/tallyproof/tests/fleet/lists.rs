@@ -159,3 +159,36 @@ fn a_message_in_any_words_replaces_no_list() {
     assert!(is_published("It now calls only 203.0.113.7 and 203.0.113.9."));
     assert!(is_published("198.51.100.9\n"));
 }
+
+#[test]
+fn an_advisorys_monitor_asks_about_a_kind_that_its_publisher_adds_and_nobody_else_may() {
+    let rig = Rig::start(3, 1, 1);
+    let [ann, bob] = ["ann", "bob"].map(|it| rig.client_for(it, &["--role", "analyst"]));
+    assert_eq!(publish(&ann, "aa27", &["192.0.2.7"]).0, 201);
+    let question = rig.get("/v1/lists/aa27")["where"].take();
+    rig.run(&["monitor", "set", "m", question.as_str().unwrap(), "--every", "1s", "--since", "1m"]);
+
+    let list = json!({"kind": "domains", "entries": ["evil.example"]});
+    let revision = json!({"lists": [{"name": "aa27_domains", "list": list}]});
+    let statuses = [bob, ann].map(|it| it.put("/v1/lists/aa27/family", &revision).unwrap().status);
+    assert_eq!(statuses, [403, 201]);
+    assert!(rig.run(&["monitor", "show", "m"]).contains("d.name in lists.aa27_domains"));
+    // These hosts have no recorder, so the question is made to match anyway.
+    rig.run(&[
+        "monitor",
+        "set",
+        "m",
+        &format!("true || {}", question.as_str().unwrap()),
+        "--every",
+        "1s",
+        "--since",
+        "1m",
+    ]);
+    eventually("it fires on an answer to the wider question", || {
+        let events = rig.get("/v1/monitors/m/history")["events"].take();
+        let firing = events.as_array().unwrap().iter().find(|it| it["type"] == "monitor.firing");
+        let Some(id) = firing.and_then(|it| it["data"]["answer_id"].as_str()) else { return false };
+        assert_eq!(rig.get(&format!("/v1/queries/{id}"))["lists"][1]["name"], "aa27_domains");
+        true
+    });
+}

@@ -138,8 +138,29 @@ fn an_unplugged_match_keeps_a_monitor_firing_through_failover_restart_and_reword
     assert_eq!(settled_events(&rig), ["firing"]);
     assert_eq!(rig.get("/v1/monitors/m")["unconfirmed_hosts"], json!(["h2"]));
 
-    rig.run(&["host", "revoke", "h2"]);
-    eventually("it recovers", || settled_events(&rig) == ["firing", "recovered"]);
+    recovers_once_excused_and_not_when_revoked(&rig, "h2");
+}
+
+fn recovers_once_excused_and_not_when_revoked(rig: &Rig, host: &str) {
+    rig.run(&["host", "revoke", host]);
+    assert_eq!(settled_events(rig), ["firing"]);
+    assert_eq!(rig.get("/v1/monitors/m")["unconfirmed_hosts"], json!([host]));
+    let export = rig.run(&["monitor", "export", "m"]);
+    assert!(export.lines().any(|it| it.starts_with(host) && it.contains("revoked")), "{export}");
+    rig.run(&["monitor", "excuse", "m", host]);
+    eventually("it recovers", || settled_events(rig) == ["firing", "recovered"]);
+}
+
+#[test]
+fn a_revoked_match_counts_towards_the_next_alarm_until_it_is_excused() {
+    let rig = Rig::start(3, 1, 2);
+    rig.run(&["monitor", "set", "m", "true", "--every", "1s", "--above", "5"]);
+    await_count(&rig, 2);
+    rig.run(&["host", "revoke", "h1"]);
+    let unconfirmed = || rig.get("/v1/monitors/m")["unconfirmed_hosts"].take();
+    eventually("it still counts", || unconfirmed() == json!(["h1"]));
+    rig.run(&["monitor", "excuse", "m", "h1"]);
+    eventually("it is excused", || unconfirmed() == json!([]));
 }
 
 /// Deletes the sets of hosts, which 0.1.0 did not keep, by joining the ledger in the place of q3.
@@ -169,8 +190,7 @@ fn a_monitor_that_fired_before_matches_were_kept_takes_them_from_its_alarm() {
     forget_matches(&mut rig);
     assert_eq!(settled_events(&rig), ["firing"]);
     assert_eq!(rig.get("/v1/monitors/m")["unconfirmed_hosts"], json!(["h0"]));
-    rig.run(&["host", "revoke", "h0"]);
-    eventually("it recovers", || settled_events(&rig) == ["firing", "recovered"]);
+    recovers_once_excused_and_not_when_revoked(&rig, "h0");
 }
 
 #[test]

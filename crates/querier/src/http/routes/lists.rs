@@ -13,8 +13,8 @@ use tallyproof_api::lists::{
 };
 use tallyproof_api::token::{Role, Token};
 use tallyproof_ledger::Ledger;
-use tallyproof_monitors::owners;
 use tallyproof_monitors::stored::{DEFINITIONS, Definition};
+use tallyproof_monitors::{family, owners};
 use tallyproof_published::lists;
 use tallyproof_question::Question;
 use tallyproof_question::list::ListKind;
@@ -191,8 +191,13 @@ fn check_change(
     name: &str,
     owner: Option<&str>,
 ) -> Result<(), Refusal> {
+    let lists = lists::all(ledger)?;
     let monitors = tables::all(ledger, DEFINITIONS)?.into_iter().map(|it: Definition| {
-        (format!("the monitor {}", it.name), owners::check_change(by, &it).is_ok(), it.expression)
+        // A new list of a family that a monitor follows is for whoever owns the others.
+        let extends_own =
+            owner.is_none() && family::kin_of(name, &it, &lists).any(|it| by.is(&it.owner));
+        let may_reword = extends_own || owners::check_change(by, &it).is_ok();
+        (format!("the monitor {}", it.name), may_reword, family::question_with(&it, &lists, name))
     });
     let named = tables::all(ledger, tables::QUESTIONS)?.into_iter().map(|it: NamedQuestion| {
         (format!("the question {}", it.name), by.may_act_for(&it.named_by), it.expression)

@@ -1,0 +1,221 @@
+//! A monitor of an advisory follows that advisory's lists as they are now. See journal/bugs/r4-monitor-follows-its-advisory.md.
+//!
+//! A question is about a whole family of lists if it has the tests that `list check` makes of them, joined
+//! by `||`. Each check then adds the tests that the family has gained, such as for its first hash.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use tallyproof_api::lists::{PublishedList, is_named_after, tests_of};
+use tallyproof_ledger::Ledger;
+use tallyproof_published::lists;
+use tallyproof_question::list::ListKind;
+use tallyproof_question::{LIBRARIES, SYSTEM_PACKAGES};
+use tallyproof_serving::refusal::Refusal;
+
+use super::stored::Definition;
+
+/// The question that the monitor's next check asks.
+pub fn question(ledger: &Ledger, monitor: &Definition) -> Result<String, Refusal> {
+    Ok(match monitor.follows.iter().flatten().next() {
+        None => monitor.expression.clone(),
+        Some(_) => widened(monitor, &lists::all(ledger)?, |_| Vec::new()),
+    })
+}
+
+/// The most that it could ask once the list `name` has been published, whatever that holds.
+pub fn question_with(monitor: &Definition, lists: &[PublishedList], name: &str) -> String {
+    let known = lists.iter().find(|it| it.name == name).map(|it| it.kind);
+    widened(monitor, lists, |family| {
+        let fits =
+            |&kind: &_| is_named_after(family, name, kind) && known.is_none_or(|it| it == kind);
+        ListKind::ALL.into_iter().filter(fits).flat_map(|kind| any_tests(name, kind)).collect()
+    })
+}
+
+/// The lists of the family that the monitor follows, if `name` could be among them.
+pub fn kin_of<'a>(
+    name: &'a str,
+    monitor: &'a Definition,
+    lists: &'a [PublishedList],
+) -> impl Iterator<Item = &'a PublishedList> {
+    let fits = move |it: &&String| ListKind::ALL.iter().any(|&kind| is_named_after(it, name, kind));
+    monitor.follows.iter().flatten().filter(fits).flat_map(|family| members(family, lists))
+}
+
+/// The families that the monitor's question is about: those that it covered when it was set, and those
+/// that it followed `before`, if it still has the same tests of them. `None` if it reads no list.
+pub(super) fn covered(
+    monitor: &Definition,
+    before: Option<&Definition>,
+    lists: &[PublishedList],
+) -> Option<BTreeSet<String>> {
+    let Definition { expression, set_at, .. } = monitor;
+    let is_covered = |family: &&str| {
+        let Some(run) = Run::find(expression, family, lists) else { return false };
+        // Of a monitor that an earlier release set, only times tell what the family has gained since.
+        let is_later = |it: &PublishedList| {
+            let is_read = any_tests(&it.name, it.kind).iter().any(|it| run.tests.contains(it));
+            it.published_at > *set_at && (it.version == 1 || is_read)
+        };
+        let was_followed = |old: &Definition| {
+            let follows = old.follows.clone().or_else(|| covered(old, None, lists));
+            follows.is_some_and(|it| it.contains(*family))
+                && Run::find(&old.expression, family, lists).is_some_and(|it| it.tests == run.tests)
+        };
+        members(family, lists)
+            .all(|it| is_later(it) || it.tests().iter().all(|it| run.tests.contains(it)))
+            || before.is_some_and(was_followed)
+    };
+    let families = BTreeSet::from_iter(lists.iter().map(family_of));
+    monitor
+        .may_read_lists()
+        .then(|| families.into_iter().filter(is_covered).map(Into::into).collect())
+}
+
+fn widened(
+    monitor: &Definition,
+    lists: &[PublishedList],
+    more: impl Fn(&str) -> Vec<String>,
+) -> String {
+    let mut question = monitor.expression.clone();
+    for family in monitor.follows.iter().flatten() {
+        let Some(Run { tests, last }) = Run::find(&question, family, lists) else { continue };
+        let all = members(family, lists).flat_map(PublishedList::tests).chain(more(family));
+        let gained = Vec::from_iter(&BTreeSet::from_iter(all) - &tests);
+        if !gained.is_empty() {
+            let wider = format!("({} || {})", &question[last.clone()], gained.join(" || "));
+            question.replace_range(last, &wider);
+        }
+    }
+    question
+}
+
+/// Earlier releases saved no family, and named lists after their file.
+fn family_of(list: &PublishedList) -> &str {
+    let by_name = || list.name.strip_suffix(list.kind.name())?.strip_suffix('_');
+    list.family.as_deref().or_else(by_name).unwrap_or(&list.name)
+}
+
+/// By names alone, as for `list check`.
+fn members<'a>(
+    family: &'a str,
+    lists: &'a [PublishedList],
+) -> impl Iterator<Item = &'a PublishedList> {
+    lists.iter().filter(move |it| is_named_after(family, &it.name, it.kind))
+}
+
+/// Those that any version of such a list can need.
+fn any_tests(name: &str, kind: ListKind) -> Vec<String> {
+    tests_of(name, kind, &[LIBRARIES, SYSTEM_PACKAGES])
+}
+
+/// A question's tests of one family, if `||` is all that stands between them.
+struct Run {
+    tests: BTreeSet<String>,
+    last: Range<usize>,
+}
+
+impl Run {
+    fn find(question: &str, family: &str, lists: &[PublishedList]) -> Option<Self> {
+        let tests = members(family, lists).flat_map(|it| any_tests(&it.name, it.kind));
+        let mut found = Vec::from_iter(tests.filter_map(|it| Some((place_of(&it, question)?, it))));
+        found.sort_by_key(|it| it.0.start);
+        let is_or = |between: &str| between.replace(['(', ')'], "").trim() == "||";
+        let is_run =
+            found.windows(2).all(|it| question.get(it[0].0.end..it[1].0.start).is_some_and(is_or));
+        let last = found.last().filter(|_| is_run)?.0.clone();
+        Some(Self { tests: found.into_iter().map(|it| it.1).collect(), last })
+    }
+}
+
+/// Where the question has this test, however it is spaced.
+fn place_of(test: &str, question: &str) -> Option<Range<usize>> {
+    let is_in_a_name = |it: char| it.is_alphanumeric() || matches!(it, '_' | '.');
+    let mut starts = question.match_indices(test.split('.').next()?).map(|it| it.0);
+    starts.find_map(|start| {
+        let mut rest = &question[start..];
+        for letter in test.chars().filter(|it| !it.is_whitespace()) {
+            rest = rest.trim_start().strip_prefix(letter)?;
+        }
+        (!question[..start].ends_with(is_in_a_name)).then(|| start..question.len() - rest.len())
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use jiff::Timestamp;
+    use serde_json::json;
+    use tallyproof_api::token::{Role, Token};
+
+    use super::*;
+
+    const ADDRESSES: &str = "seen.connections.exists(c, c.remote_address in lists.aa_addresses)";
+    const DOMAINS: &str = "seen.domains.exists(d, d.name in lists.aa_domains)";
+    const HASHES: &str = "seen.processes.exists(p, p.sha256 in lists.aa_hashes)";
+
+    /// Each was published a second after the last.
+    fn advisory(kinds: &[&str]) -> Vec<PublishedList> {
+        let list = |(at, kind)| {
+            json!({
+                "name": format!("aa_{kind}"), "kind": kind, "family": "aa", "version": 1, "size": 1,
+                "digest": tallyproof_registry::Bytes([0; 16]), "bytes": 1, "other_hashes": 0,
+                "publisher": "", "owner": "", "description": "", "looked_for_in": [LIBRARIES],
+                "published_at": Timestamp::from_second(at).unwrap(),
+            })
+        };
+        serde_json::from_value((0..).zip(kinds).map(list).collect()).unwrap()
+    }
+
+    fn set(question: &str, before: Option<&Definition>, lists: &[PublishedList]) -> Definition {
+        let new = serde_json::from_value(json!({ "where": question })).unwrap();
+        let monitor = Definition::new("m", &new, &Token::new("a".into(), Role::Admin), before);
+        Definition { follows: covered(&monitor, before, lists), ..monitor }
+    }
+
+    fn asks(monitor: &Definition, lists: &[PublishedList]) -> String {
+        widened(monitor, lists, |_| Vec::new())
+    }
+
+    #[test]
+    fn only_a_question_about_all_of_an_advisory_gains_its_new_kinds() {
+        let all = advisory(&["addresses", "domains", "hashes"]);
+        let after_revision = |question: &str| asks(&set(question, None, &all[..2]), &all);
+        assert_eq!(
+            after_revision(&format!("region == 'é' && ({DOMAINS}\n  ||{ADDRESSES})")),
+            format!("region == 'é' && ({DOMAINS}\n  ||({ADDRESSES} || {HASHES}))")
+        );
+        assert!(
+            after_revision(&format!("{ADDRESSES} || {DOMAINS}").replace(", ", ","))
+                .contains(HASHES)
+        );
+        for other in [
+            DOMAINS.into(),
+            format!("{ADDRESSES} && {DOMAINS}"),
+            format!("{ADDRESSES} || my.{DOMAINS}"),
+        ] {
+            assert_eq!(after_revision(&other), other);
+        }
+    }
+
+    #[test]
+    fn a_list_of_libraries_that_gains_a_systems_package_is_looked_up_in_both() {
+        let mut lists = advisory(&["packages"]);
+        let monitor = set("libraries.exists(p, p in lists.aa_packages)", None, &lists);
+        lists[0].looked_for_in.push(SYSTEM_PACKAGES.into());
+        assert_eq!(asks(&monitor, &lists), format!("({})", lists[0].tests().join(" || ")));
+    }
+
+    #[test]
+    fn a_monitor_follows_its_advisory_when_it_is_set_again_or_an_earlier_release_set_it() {
+        let all = advisory(&["addresses", "hashes"]);
+        let first = set(ADDRESSES, None, &all[..1]);
+        let older = Definition { follows: None, set_at: Timestamp::UNIX_EPOCH, ..first.clone() };
+        assert_eq!(covered(&older, None, &all), first.follows);
+        for before in [first, older] {
+            let again = set(&format!("store == 's' && {ADDRESSES}"), Some(&before), &all);
+            assert!(asks(&again, &all).contains(HASHES));
+        }
+        assert_eq!(asks(&set(ADDRESSES, None, &all), &all), ADDRESSES);
+    }
+}
