@@ -40,6 +40,21 @@ pub struct Findings {
     pub reported_at: Option<Timestamp>,
     /// Those with matches come first. Empty until the host has reported.
     pub scans: Vec<HostScan>,
+    /// What earlier reports named and this one does not, also from machines that had this host's name.
+    /// Oldest first, and the first 5,000 of each machine.
+    #[serde(default)]
+    pub earlier: Vec<EarlierFile>,
+}
+
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+pub struct EarlierFile {
+    /// Null for the host's own YARA rules.
+    pub indicator: Option<String>,
+    pub rule: String,
+    pub path: String,
+    /// When the last report that named it came.
+    #[schema(value_type = String, format = DateTime)]
+    pub reported_at: Timestamp,
 }
 
 /// How the latest request to the host stands.

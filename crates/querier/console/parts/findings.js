@@ -20,12 +20,12 @@ export function findingsView(hostPath, { canAsk, isOn }, left) {
   async function follow() {
     for (;;) {
       const findings = await get(`${hostPath}/findings`);
-      const { progress, note, reported_at, scans } = findings;
+      const { progress, note, reported_at, scans, earlier } = findings;
       // Redrawing would drop a path that is being selected.
       if (JSON.stringify(findings) !== shown) {
         fill(reported, reported_at && `Reported ${moment(reported_at)}`);
         fill(status, note).className = progress === "unanswered" ? "notable" : "quiet";
-        fill(list, scans.map(scanView));
+        fill(list, scans.map(scanView), earlier.length > 0 && earlierView(earlier));
       }
       shown = JSON.stringify(findings);
       if (left.aborted || !["waiting", "scanning"].includes(progress)) return findings;
@@ -51,6 +51,14 @@ export function findingsView(hostPath, { canAsk, isOn }, left) {
   ];
   const head = h("div.row", h("h2", "Files"), reported, canAsk && h("span.row.end", actions));
   return h("section.card.findings", head, problem, status, list);
+}
+
+function earlierView(files) {
+  const row = ({ rule, path, reported_at }) => [
+    h("dt", `${rule}, ${moment(reported_at)}`),
+    h("dd", path),
+  ];
+  return h("div.earlier", h("h3", "In earlier reports"), h("dl.files.quiet", files.map(row)));
 }
 
 function scanView(scan) {

@@ -3,10 +3,14 @@
 //! Both are rows of the ledger. So any querier can take the report, and it can still be read once the
 //! host is unplugged. The rows are under the host's key, which it keeps when it is moved or renamed.
 
+use std::collections::HashSet;
+
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use tallyproof_api::explain;
-use tallyproof_api::findings::{Findings, FindingsReport, FindingsRequest, HostScan, Progress};
+use tallyproof_api::findings::{
+    EarlierFile, Findings, FindingsReport, FindingsRequest, HostScan, Progress,
+};
 use tallyproof_api::indicators::Published;
 use tallyproof_indicators::Finding;
 use tallyproof_ledger::{Change, Changed, Ledger, Revision};
@@ -23,6 +27,8 @@ pub const FACTS: [&str; 4] = ["indicators", "indicator_scans", "signatures", "si
 /// After these times, a request counts as unanswered. A later report is still taken.
 const REPORT_WITHIN: SignedDuration = SignedDuration::from_secs(15);
 const SCAN_WITHIN: SignedDuration = SignedDuration::from_hours(1);
+/// The oldest stay, so that a stolen agent cannot push its files out with new ones.
+const MAX_EARLIER_FILES: usize = 5000;
 
 /// A host's rows, in this querier's copy of the ledger.
 pub struct Rows {
@@ -44,6 +50,9 @@ struct Asked {
 struct Reported {
     report: FindingsReport,
     at: Timestamp,
+    /// What earlier reports named, and this one does not.
+    #[serde(default)]
+    earlier: Vec<EarlierFile>,
 }
 
 impl Rows {
@@ -85,10 +94,19 @@ impl Rows {
     pub async fn take(self, ledger: &Ledger, mut report: FindingsReport) -> Result<(), Refusal> {
         report.request = report.request.min(self.asked.map_or(0, |it| it.request.number));
         let order = |report: &FindingsReport| (report.request, !report.is_scanning);
-        if order(&report) <= self.reported.map_or((0, true), |it| order(&it.report)) {
+        if order(&report) <= self.reported.as_ref().map_or((0, true), |it| order(&it.report)) {
             return Ok(());
         }
-        let row = tables::encode(&Reported { report, at: tables::now() });
+        let mut new = Reported { report, at: tables::now(), earlier: Vec::new() };
+        let is_named =
+            HashSet::<_>::from_iter(new.files().map(|it| (it.indicator, it.rule, it.path)));
+        new.earlier = (self.reported.into_iter().flat_map(Reported::all_files))
+            .filter(|it| {
+                !is_named.contains(&(it.indicator.clone(), it.rule.clone(), it.path.clone()))
+            })
+            .take(MAX_EARLIER_FILES)
+            .collect();
+        let row = tables::encode(&new);
         let change = Change::new().expect(REPORTS, &self.key, self.reported_revision);
         match ledger.change(change.put(REPORTS, &self.key, row), ledger_deadline()).await? {
             Changed::Done(_) => Ok(()),
@@ -96,7 +114,13 @@ impl Rows {
         }
     }
 
-    pub fn findings(self, ledger: &Ledger) -> Result<Findings, Refusal> {
+    /// `former` are the rows of the other machines that have had this host's name, oldest first.
+    pub fn findings(self, ledger: &Ledger, mut former: Vec<Self>) -> Result<Findings, Refusal> {
+        let mut keys = HashSet::from([self.key.clone()]);
+        former.retain(|it| keys.insert(it.key.clone()));
+        let former = former.into_iter().flat_map(|it| it.reported).flat_map(Reported::all_files);
+        let earlier =
+            former.chain(self.reported.iter().flat_map(|it| it.earlier.clone())).collect();
         let (progress, reported_at) = (self.progress(), self.reported.as_ref().map(|it| it.at));
         let scans = self.reported.map(|it| it.scans(ledger)).transpose()?;
         let note = match &scans {
@@ -107,7 +131,7 @@ impl Rows {
         };
         let (asked_at, asked_by) = self.asked.map(|it| (it.at, it.by)).unzip();
         let (note, scans) = (note.map(String::from), scans.unwrap_or_default());
-        Ok(Findings { progress, note, asked_at, asked_by, reported_at, scans })
+        Ok(Findings { progress, note, asked_at, asked_by, reported_at, scans, earlier })
     }
 
     fn progress(&self) -> Progress {
@@ -124,6 +148,21 @@ impl Rows {
 }
 
 impl Reported {
+    fn files(&self) -> impl Iterator<Item = EarlierFile> {
+        self.report.findings.iter().flat_map(|finding| {
+            finding.matches.iter().map(|it| EarlierFile {
+                indicator: finding.indicator.clone(),
+                rule: it.rule.clone(),
+                path: it.path.clone(),
+                reported_at: self.at,
+            })
+        })
+    }
+
+    fn all_files(self) -> Vec<EarlierFile> {
+        self.earlier.iter().cloned().chain(self.files()).collect()
+    }
+
     /// An indicator in force that the report lacks is listed too, lest the host look clean.
     fn scans(self, ledger: &Ledger) -> Result<Vec<HostScan>, Refusal> {
         let mut findings = self.report.findings;

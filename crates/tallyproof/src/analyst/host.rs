@@ -10,7 +10,7 @@ use serde::Deserialize;
 use serde_json::{Map, Value, json};
 use tallyproof_api::client::Client;
 use tallyproof_api::explain;
-use tallyproof_api::findings::{Findings, HostScan, Progress};
+use tallyproof_api::findings::{EarlierFile, Findings, HostScan, Progress};
 use tallyproof_api::host_matches::HostMatches;
 use tallyproof_api::hosts::{HostState, ListedHost};
 use tallyproof_api::monitor::AlarmState;
@@ -167,10 +167,21 @@ fn paths(relays: &[Relay]) -> Vec<String> {
     layers.values().rev().flat_map(|layer| wrap("", layer.iter().map(String::as_str))).collect()
 }
 
-fn files(Findings { note, reported_at, scans, .. }: Findings) -> Vec<String> {
+fn files(Findings { note, reported_at, scans, earlier, .. }: Findings) -> Vec<String> {
     let mut lines = wrap("", note.map(|it| harmless(&it)).as_deref());
     lines.extend(reported_at.map(|at| paint(DIM, format!("Reported {}", time(at)))));
     lines.extend(scans.into_iter().flat_map(scan));
+    lines.extend((!earlier.is_empty()).then(|| paint(BOLD, "In earlier reports")));
+    let row = |it: EarlierFile| {
+        let name = it.indicator.unwrap_or(explain::OWN_RULES.into());
+        [
+            (PLAIN, format!("  {name}")),
+            (PLAIN, it.rule),
+            (PLAIN, it.path),
+            (DIM, time(it.reported_at)),
+        ]
+    };
+    lines.extend(table(&earlier.into_iter().map(row).collect::<Vec<_>>()));
     lines
 }
 

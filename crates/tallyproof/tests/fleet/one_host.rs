@@ -237,3 +237,36 @@ fn findings_follow_the_roles_and_the_right_to_see_sensitive_facts() {
         assert_eq!(tokens.each_ref().map(post), [403, 204, 204]);
     }
 }
+
+#[test]
+fn a_file_that_a_report_named_stays_listed_once_its_host_is_cleaned_or_replaced() {
+    let mut rig = Rig::start(3, 1, 1);
+    let report = |paths: &[&str]| {
+        eventually("the host has reported for itself", || {
+            rig.command(&["host", "files", "h0"]).output().unwrap().status.success()
+        });
+        // Its own report has taken this request's turn, so it must miss the next.
+        rig.signal("h0", Signal::STOP);
+        rig.client.post("/v1/hosts/h0/findings", &json!({})).unwrap();
+        let matches = Vec::from_iter(paths.iter().map(|it| json!({ "rule": "r", "path": it })));
+        let findings = [json!({ "state": "found", "matches": matches, "has_every_match": true })];
+        let report = json!({ "request": u64::MAX, "is_scanning": false, "findings": findings });
+        rig.client_as("h0").post("/v1/findings", &report).unwrap().success().unwrap();
+        rig.signal("h0", Signal::CONT);
+    };
+    report(&["/opt/a", "/opt/b"]);
+    report(&["/opt/b", "/opt/c"]);
+    let earlier = |rig: &Rig| {
+        let findings = rig.get("/v1/hosts/h0/findings");
+        Value::from_iter(
+            findings["earlier"].as_array().unwrap().iter().map(|it| it["path"].clone()),
+        )
+    };
+    assert_eq!(earlier(&rig), json!(["/opt/a"]));
+
+    rig.stop("h0", Signal::TERM);
+    rig.run(&["host", "revoke", "h0"]);
+    rig.run(&["enrol", "agent", "--host", "h0", "--store", "s0", "--dir", "new"]);
+    assert_eq!(earlier(&rig), json!(["/opt/a", "/opt/b", "/opt/c"]));
+    assert!(rig.run(&["host", "show", "h0"]).contains("/opt/a"));
+}

@@ -16,7 +16,7 @@ use tallyproof_ledger::Ledger;
 use tallyproof_membership::edits::Edits;
 use tallyproof_membership::registry::Fleet;
 use tallyproof_protocol::{Errand, Prompt};
-use tallyproof_registry::AgentEntry;
+use tallyproof_registry::{AgentEntry, AgentId};
 use tallyproof_serving::deadlines::ledger_deadline;
 use tallyproof_serving::refusal::Refusal;
 use utoipa::IntoParams;
@@ -56,7 +56,7 @@ pub async fn matches(
 
 /// Read which rule matched which file on a host
 ///
-/// It gives the host's last report, and does not ask it. If any part of `indicators`,
+/// It gives the host's last report, and the files that only earlier ones named. It does not ask the host. If any part of `indicators`,
 /// `indicator_scans`, `signatures` or `signature_files` is marked as sensitive, it needs that right.
 #[utoipa::path(get, path = "/v1/hosts/{host}/findings", tag = "indicators", params(("host" = String, Path)),
     responses((status = 200, description = "The last report, and how the last request stands.", body = Findings)))]
@@ -66,12 +66,15 @@ pub async fn findings(
     Reader(token): Reader,
     Path(host): Path,
 ) -> Result<Json<Findings>, Refused> {
-    let (agent, hidden) = (latest(&edits, &host).await?, Hidden::from(&ledger, &token)?);
+    let (known, hidden) = (edits.look_up("host", &host).await?, Hidden::from(&ledger, &token)?);
+    let rows = |id: &AgentId| Rows::read(&ledger, &known.registry.agents[id.index()]);
+    let mut former = known.agents.iter().map(rows).collect::<Result<Vec<_>, _>>()?;
+    let latest = former.pop().ok_or_else(|| unknown("host", &host))?;
     if FACTS.iter().any(|fact| hidden.check(fact).is_err()) {
         let reason = "a host's files need the right to see sensitive facts: ask an admin";
         return Err(Refusal::forbidden(reason).into());
     }
-    Ok(Rows::read(&ledger, &agent)?.findings(&ledger).map(Json)?)
+    Ok(latest.findings(&ledger, former).map(Json)?)
 }
 
 /// Ask a host which rule matched which file
