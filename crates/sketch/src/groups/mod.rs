@@ -214,3 +214,22 @@ impl Breakdown {
         Some(Self { groups, unheard, exact: true, unnamed: Some(0), ..Self::default() })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    // Known bug (wrong answer): journal/bugs/r4-gap-is-in-no-other-group.md
+    #[should_panic(expected = "it is ruled out")]
+    fn a_list_with_a_gap_may_be_that_of_another_group() {
+        let values = [HostValue::from_json(r#"["a","b"]"#), HostValue::from_open_list(r#"["a""#)];
+        let values = values.map(Option::unwrap).into();
+        let grouping = Grouping { values, unnamed: 0, of_matches: vec![0, 0, 1] };
+        assert_eq!(
+            Breakdown::of_grouping(&grouping, 0).groups[0].interval,
+            [2, 3],
+            "it is ruled out"
+        );
+    }
+}
