@@ -126,6 +126,8 @@ impl Upkeep {
                 rig.run(&["monitor", "set", &name, QUESTION, "--every", "5s"]);
                 let path = format!("/v1/monitors/{name}");
                 eventually("it fires", || rig.get(&path)["state"] == "firing");
+                // As when a hunt has lost its webhook. A real hunt would make a restore wait for an admin.
+                plant(rig, "hunt-calls-end", &name, json!("Removed"));
             }
         }
     }
