@@ -2027,7 +2027,7 @@ def a_blocked_path_is_reported(a: Audit) -> Trials:
             direct = answer.evidence["coverage"].get("direct_path", {})
             owes_a_word = answer.status == "verified" and hidden_in(answer) & answer.hosts_in("unheard")
             yield unless(
-                direct.get("heard", 0) <= len(answer.period.tunnelled & answer.scope & answer.hosts_in(*HEARD))
+                direct.get("heard", 0) <= len(answer.period.on_https & answer.scope & answer.hosts_in(*HEARD))
                 and (direct.get("was_down") or not owes_a_word),
                 answer.t,
                 lambda: f"{answer} says {direct or 'nothing'} of a path that was blocked for every host",
@@ -2159,14 +2159,8 @@ def late_records_are_true(a: Audit) -> Trials:
 
 
 def may_be_incomplete(period: Any, record: dict[str, Any]) -> bool:
-    """Hosts enrol all the time here. So a new registry is a cause only if the record says so, or a route was lost too."""
-    lost_a_route = period.possible_cuts or any(
-        period.world.nodes[name]["role"] == "relay" and any(it.how != "unborn" for it in faults)
-        for name, faults in period.possible.items()
-    )
-    return not period.queriers_were_calm or (
-        not period.was_undisturbed and ("registry changed" in record["reason"] or bool(lost_a_route))
-    )
+    """Hosts enrol all the time here. So a new registry is a cause only if the record says so."""
+    return not period.queriers_were_calm or (not period.was_undisturbed and "registry changed" in record["reason"])
 
 
 @promise("A21", f"a late record closes within {LATE_RECORD_CLOSES_S} s, and is complete unless a querier failed or the registry changed")

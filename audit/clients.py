@@ -486,17 +486,19 @@ class Clients:
             last = now
 
     def watch_for_tunnels(self):
-        """A host whose UDP is cut may open two lasting connections to each querier, on which it is then asked."""
-        network = self.fleet.network
+        """A host whose UDP is cut may keep two connections open to a querier, on which it is then asked. If its relays
+        still answer, it keeps one, as a spare."""
+        network, began, now = self.fleet.network, time.time(), Counter()
         while not self.stopping.wait(0.5):
+            (since, before), (began, now) = (began, now), (time.time(), Counter())
             if any(cut["udp_only"] or cut["direct_only"] for cut in list(network.cuts.values())):
-                began, queriers_of = time.time(), Counter()
                 for querier in self.fleet.usable():
                     with contextlib.suppress(OSError):  # It has just ended.
-                        callers = Counter(network.callers_of(querier.process.pid))
-                        queriers_of.update(name for name, connections in callers.items() if connections >= 2)
-                if hosts := sorted(name for name, queriers in queriers_of.items() if queriers >= 2):
-                    self.record.add("tunnels", t=began, t1=time.time(), hosts=hosts)
+                        now.update((name, querier.name) for name in network.callers_of(querier.process.pid))
+            lasting = (now & before).items()
+            hosts, spares = ({name for (name, _), count in lasting if count >= least} for least in (2, 1))
+            if spares:
+                self.record.add("tunnels", t=since, t1=time.time(), hosts=sorted(hosts), spares=sorted(spares - hosts))
 
     def receive_webhooks(self):
         record, rng = self.record, random.Random(f"{self.fleet.seed} webhook")

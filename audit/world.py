@@ -30,6 +30,7 @@ AGENTS_LEARN_RELAYS_S = 60
 EXTRA_PATH_LINGERS_S = 15  # Its end waits up to 10 s for a version of the registry, and a sweep then runs for 5 s.
 SIGNAL_S = 0.05
 TUNNEL_IS_SEEN_S = 2  # A host opens its tunnels within this time of each other.
+TUNNEL_LINGERS_S = 30  # After UDP is back, until a querier has answered the host's next knock.
 
 WRONG_DATES_S = 8  # After a clock is put right: it is read within 2 s, and a question then runs for up to 5 s.
 TROUBLES = "full", "emptied", "replaced"
@@ -468,15 +469,26 @@ class Period:
     def is_behind_firewall(self, host: str) -> bool:
         return any(host in it.cut["senders"] and it.is_sure(self.a, self.b) for it in self.world.firewalls)
 
+    def _seen_with_tunnels(self, kind: str) -> set[str]:
+        """Only those that had a reason to: a host whose UDP reached every querier gets no excuse from a connection."""
+        seen, world = self.world.events["tunnels"], self.world
+        near = (it for it in seen if it["t"] - TUNNEL_IS_SEEN_S <= self.b and self.a <= it["t1"] + TUNNEL_IS_SEEN_S)
+        cuts = [it for it in world.cuts + world.firewalls if it.is_possible(self.a - TUNNEL_LINGERS_S, self.b)]
+        hosts = {host for it in near for host in it.get(kind, ())}
+        return {host for host in hosts if any(cut.separates(host, it) for cut in cuts for it in world.queriers)}
+
     @functools.cached_property
     def tunnelled(self) -> set[str]:
-        """The hosts that may have been asked over HTTPS."""
-        seen = self.world.events["tunnels"]
-        near = (it for it in seen if it["t"] - TUNNEL_IS_SEEN_S <= self.b and self.a <= it["t1"] + TUNNEL_IS_SEEN_S)
-        return {host for it in near for host in it["hosts"]}
+        """The hosts that every sweep may have asked over HTTPS, and that therefore need no relay."""
+        return self._seen_with_tunnels("hosts")
+
+    @functools.cached_property
+    def on_https(self) -> set[str]:
+        """Those, and the hosts with a spare tunnel, which stands in for the path with no relay."""
+        return self.tunnelled | self._seen_with_tunnels("spares")
 
     def had_no_direct_path(self, host: str) -> bool:
-        return self.tunnelled.isdisjoint(self._with_neighbours(host)) and (
+        return self.on_https.isdisjoint(self._with_neighbours(host)) and (
             self.is_behind_firewall(host)
             or all(
                 querier in self.down or self.is_cut(querier, it)

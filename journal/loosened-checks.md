@@ -6,8 +6,8 @@ A model compared the tests of `57f6bfec` with those of `fd6e1ac4`, and listed 24
 |--:|---|---|
 | 1 | A date that nothing reads was put back into a sweep's nonce, so that eight seeded tests got their old draws. | **Open.** [Those tests](handover.md#the-date-in-the-nonce-and-the-failures-that-it-hides) still have it. |
 | 2 | The monitors' tests no longer kill a host between its receipt and its witness, which makes later checks `suspect`. | **Open.** They met that moment only by chance, and no test aims at it. |
-| 3 | The audit excused an incomplete late record if any relay or link had a fault near a change of the registry. | **Open.** |
-| 4 | The audit took any host with lasting connections for tunnelled, and excused it from the rows about hiding. | **Open.** |
+| 3 | The audit excused an incomplete late record if any relay or link had a fault near a change of the registry. | That excuse is gone, and **the row breaks again, untraced:** in one scene with no UDP, 2 of 129 readings found a record that says the querier was interrupted, or a store too slow, although no querier had a fault. The excuse passes both. A record that itself names a new registry as its cause still passes, which `fd6e1ac4` did not allow. No whole audit has been run since. |
+| 4 | The audit took any host with lasting connections for tunnelled, and excused it from the rows about hiding. | Only a host whose UDP to a querier was cut is excused, and one with a spare tunnel still counts as hidden. **Open:** behind a firewall, the path with no relay may still bring as many hosts as have tunnels, which with spares is nearly all. |
 | 5 | A sweeper that gets pongs and few replies had only to know that it answers poorly, and the outcome was tried on 480 hosts. | The outcome is tried on 1,200 too. `a_sweeper_whose_link_passes_pongs_and_few_replies_is_outdone` is expected to fail, as it does on most seeds: the role moves after two poor answers, and not at once. |
 | 6 | A third of the top relays could keep a full link from being seen as congested. | `a_few_top_relays_cannot_hide_that_load_has_filled_the_link` is expected to fail. One relay whose pongs pass is enough, and the role then moves with the load. |
 | | Hiding matches that had testified was tried at one moment of a takeover, and not three. | It is tried at three. The last shows [a bug that this had hidden](bugs/r4-unsaved-answer-teaches-no-successor.md), and is expected to fail. |
