@@ -33,3 +33,18 @@ States are kept under a machine's present ID. Keeping its first ID would have le
 | A stack, or a hunt whose hosts have all run for ten minutes | At the last answer | The same |
 | A hunt in which a host says no just after starting | At the last answer | Once that host has run for ten minutes, or `--settle`. If it is switched off first, once it is back. |
 | `--until-no` | At the last match's first no | The settling time later, which is ten minutes unless it is given, and one to three seconds more |
+
+Those follow from the rules, and were not timed.
+
+## What was timed
+
+Each is one run of development builds, on four cores of a busy machine. Every host returned 9,000 elements, which overloaded the lab in both builds.
+
+| | Before | Now |
+|---|--:|--:|
+| Until 300 hosts had answered, with the lab's start | 27 s | 43 s |
+| The same for 500, both builds at once | 111 s | over 120 s |
+| Hosts of 3,000 that answered before progress stalled | 859 | 748 |
+| Loading the hunt of 300, after 83 and 38 batches of fixes | 0.8 s | 0.2 s |
+
+Collecting was slower all three times, and the cause is not known. One guess is that an overloaded host's reply, which comes after its talk has begun again, is now dropped. If so, keeping the start of the last few rounds would let it count, with its true date. This needs release builds on idle cores.
