@@ -43,8 +43,14 @@ impl Session {
     }
 
     fn has_name(&self, name: &str) -> bool {
-        self.token.name.to_lowercase() == format!("{PERSON}{name}").to_lowercase()
+        may_be_one(&self.token.name, &format!("{PERSON}{name}"))
     }
+}
+
+/// Whether ending the access of one of these should end the other's. People's names are typed, and given
+/// by providers, in any case. That is too loose for owning things: see [`Token::is`].
+pub fn may_be_one(name: &str, other: &str) -> bool {
+    name == other || name.starts_with(PERSON) && name.to_lowercase() == other.to_lowercase()
 }
 
 /// Creates a session, and deletes every session that has expired.
@@ -115,10 +121,13 @@ pub async fn end(ledger: &Ledger, name: &str, secret: &str) -> Result<(), Refusa
     tables::commit(ledger, change, "try again").await
 }
 
-/// Ends all of a person's sessions, under this name and any other. The `person:` prefix is optional.
-pub async fn end_all(ledger: &Ledger, by: &str, person: &str) -> Result<(), Refusal> {
-    let person = person.strip_prefix(PERSON).unwrap_or(person);
-    let name = format!("{PERSON}{person}");
+/// The names under which this person has sessions. The `person:` prefix is optional.
+pub async fn names_of(ledger: &Ledger, person: &str) -> Result<Vec<String>, Refusal> {
+    let sessions = all_of(ledger, person.strip_prefix(PERSON).unwrap_or(person)).await?;
+    Ok(sessions.into_iter().map(|it| it.1.token.name).collect())
+}
+
+async fn all_of(ledger: &Ledger, person: &str) -> Result<Vec<(String, Session)>, Refusal> {
     ledger.sync(ledger_deadline()).await?;
     let mut sessions = newest_first(ledger)?;
     let named = sessions.iter().filter(|it| it.1.has_name(person));
@@ -126,6 +135,14 @@ pub async fn end_all(ledger: &Ledger, by: &str, person: &str) -> Result<(), Refu
     sessions.retain(|(_, it)| {
         it.has_name(person) || it.subject.as_ref().is_some_and(|it| subjects.contains(it))
     });
+    Ok(sessions)
+}
+
+/// Ends all of a person's sessions, under this name and any other. The `person:` prefix is optional.
+pub async fn end_all(ledger: &Ledger, by: &str, person: &str) -> Result<(), Refusal> {
+    let person = person.strip_prefix(PERSON).unwrap_or(person);
+    let name = format!("{PERSON}{person}");
+    let sessions = all_of(ledger, person).await?;
     if sessions.is_empty() {
         return Err(Refusal::not_found(format!("{name} has no session")));
     }

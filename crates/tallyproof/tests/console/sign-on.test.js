@@ -143,6 +143,24 @@ test("a person's sessions end together, however their address is spelt", async (
   for (const secret of readers) await everywhere(secret, 401);
 });
 
+test("what a stolen session made ends with it, under whichever name", async (t) => {
+  t.after(() => (provider.tampering = null));
+  let made;
+  for (const email of ["gil.old@example.com", "Émile@example.com"]) {
+    provider.tampering = { claims: { email, groups: ["leads"] } };
+    const page = await openPage(t, browser);
+    await page.goto(urls[0]);
+    await signOn(page, "gil");
+    await see(page, "#session", email);
+    const headers = { Authorization: `Bearer ${await secretIn(page)}` };
+    const data = { name: "gils", role: "admin" };
+    made ??= await (await page.request.post(`${urls[0]}/v1/tokens`, { headers, data })).json();
+  }
+  await everywhere(made.token, 200);
+  await lab.tallyproof("session", "end", "émile@example.com", "--made", "end");
+  await everywhere(made.token, 401);
+});
+
 test("an address that only UserInfo marks as unverified gives no session", async (t) => {
   t.after(() => Object.assign(provider, { tampering: null, userInfo: {} }));
   provider.tampering = { claims: { email: "ann@example.com", groups: ["soc"] } };

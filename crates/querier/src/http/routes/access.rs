@@ -169,7 +169,13 @@ pub async fn revoke_token(
     // A repeat needs no choice, and a token is refused its own revocation whatever it chooses.
     let is_revoked = tokens.list()?.iter().any(|it| it.name == name && it.revoked_at.is_some());
     let made = made.or((is_revoked || name == admin.name).then_some(Made::Keep));
-    let departure = Departure { ledger: &ledger, tokens: &tokens, by: &admin, name: &name };
+    let departure = Departure {
+        ledger: &ledger,
+        tokens: &tokens,
+        by: &admin,
+        name: &name,
+        other_names: Vec::new(),
+    };
     departure.carry_out(made, tokens.revoke(&admin.name, &name)).await?;
     Ok(StatusCode::NO_CONTENT)
 }

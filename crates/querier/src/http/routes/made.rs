@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use serde::Deserialize;
 use tallyproof_access::rotators::Rotators;
+use tallyproof_access::sign_on::sessions::may_be_one;
 use tallyproof_access::tokens::TokenStore;
 use tallyproof_api::refusal::RefusalCode;
 use tallyproof_api::token::{Made, Role, Token};
@@ -39,6 +40,8 @@ pub struct Departure<'a> {
     pub tokens: &'a TokenStore,
     pub by: &'a Token,
     pub name: &'a str,
+    /// What the same person is also called.
+    pub other_names: Vec<String>,
 }
 
 /// What still works.
@@ -96,8 +99,8 @@ impl Departure<'_> {
 
     async fn legacy(&self) -> Result<Legacy, Refusal> {
         self.ledger.sync(ledger_deadline()).await?;
-        let mut makers = vec![Token::new(self.name.into(), Role::Admin)];
-        let is_among = |makers: &[Token], name: &str| makers.iter().any(|it| it.is(name));
+        let mut makers = [&[self.name.into()], &self.other_names[..]].concat();
+        let is_among = |makers: &[String], name: &str| makers.iter().any(|it| may_be_one(it, name));
         let (ledger, all) = (self.ledger.clone(), self.tokens.all_secrets()?);
         let (rotators, mut others) =
             run_blocking(move || (Rotators::read(&ledger, &all), all)).await;
@@ -114,7 +117,7 @@ impl Departure<'_> {
             }
             let working = made.iter().filter(|it| it.revoked_at.is_none() && !it.has_expired());
             legacy.tokens.extend(working.map(|it| it.name.clone()));
-            makers.extend(made.into_iter().filter(|it| it.role == Role::Admin));
+            makers.extend(made.into_iter().filter(|it| it.role == Role::Admin).map(|it| it.name));
         }
         let is_theirs = |it: &Token| rotators.of(it).any(|by| is_among(&makers, by));
         let theirs = own.iter().filter(|it| is_theirs(it)).count();

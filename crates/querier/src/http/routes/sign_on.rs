@@ -128,7 +128,9 @@ pub async fn end_sessions(
     Query(Choice { made }): Query<Choice>,
 ) -> Result<StatusCode, Refused> {
     let person = format!("{PERSON}{}", name.strip_prefix(PERSON).unwrap_or(&name));
-    let departure = Departure { ledger: &ledger, tokens: &tokens, by: &admin, name: &person };
+    let other_names = sessions::names_of(&ledger, &name).await?;
+    let departure =
+        Departure { ledger: &ledger, tokens: &tokens, by: &admin, name: &person, other_names };
     let end_access = async {
         match once::is_saved() {
             true => Ok(()),
