@@ -27,6 +27,10 @@ It is silent for every host, so all of them want a spare to it. With the old pau
 
 Tunnels that have been open reconnect within a second for every 50 hosts, from 5 to 60 s. That was 60 s for any fleet.
 
+## On real programs
+
+A store's firewall blocked the queriers' UDP port, and then the relays' too. For the next 24 s, 0.3.0 left the host out of all 12 answers. With a spare it was in all 20 answers of 40 s.
+
 ## What is left
 
 - Relays can still hide a host before its spare opens, beyond the room for spares, if its agent is 0.3.0 or older, and during a flood that is too short or too slight to silence its knocks.

@@ -52,8 +52,8 @@ pub struct DirectPaths {
     /// Of its store.
     seats: u32,
     pub checks: SweepChecks,
-    /// Whether sweeps were coming, by any path, at the last refresh.
-    was_swept: bool,
+    /// When the last sweep came before the latest silence that has been looked into.
+    checked_after: Option<Time>,
     /// See [`Agent::allow_tunnels`].
     pub can_tunnel: bool,
     rng: SmallRng,
@@ -118,7 +118,7 @@ impl DirectPaths {
             unsettled: 0,
             seats,
             checks,
-            was_swept: false,
+            checked_after: None,
             can_tunnel: false,
             rng: SmallRng::seed_from_u64(!seed),
         }
@@ -219,12 +219,9 @@ impl DirectPaths {
     }
 
     /// Sweeps may stop because a firewall has changed. The next refresh then wants replies, once.
-    fn check_if_sweeps_have_stopped(&mut self, now: Time, are_coming: bool) {
-        if self.can_tunnel
-            && self.refresh_at <= now
-            && std::mem::replace(&mut self.was_swept, are_coming)
-            && !are_coming
-        {
+    fn check_if_sweeps_have_stopped(&mut self, now: Time, swept_at: Time) {
+        let is_due = self.can_tunnel && self.refresh_at <= now && next_idle(swept_at) <= now;
+        if is_due && self.checked_after.replace(swept_at) != Some(swept_at) {
             self.paths.iter_mut().for_each(|it| it.opening = it.opening.or(Opening::at(now)));
         }
     }
@@ -320,8 +317,7 @@ impl Agent {
         if self.direct.wake_at().is_none_or(|due| now < due) {
             return;
         }
-        let are_coming = self.swept_at().is_some_and(|it| now < next_idle(it));
-        self.direct.check_if_sweeps_have_stopped(now, are_coming);
+        self.direct.check_if_sweeps_have_stopped(now, self.swept_at().unwrap_or_default());
         let latest = self.open.last().filter(|_| !self.is_idle);
         let latest = latest.map(|it| it.opened.signed.sweep.serial);
         let (agent, hash) = (self.credentials.agent, self.direct.hash);
