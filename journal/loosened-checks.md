@@ -13,7 +13,7 @@ A model compared the tests of `57f6bfec` with those of `fd6e1ac4`, and listed 24
 | | Hiding matches that had testified was tried at one moment of a takeover, and not three. | It is tried at three. The last shows [a bug that this had hidden](bugs/r4-unsaved-answer-teaches-no-successor.md), and is expected to fail. |
 | 7 | The seeded restores left out one host's rows among those turned away, and past holidays. | Only a row that is new since the disaster is left out. Losing one never passed, since it was taken out of one side only. A cancelled holiday's past is left out only if a quarter of an hour ends during the test, when the product deletes it anyway. |
 | 8 | `DELETE /v1/clones` was exempt from the test that a change is made once. | It has no change ID, and is bounded by `until` instead. `guests_that_lose_power_are_listed_…` now sends it twice, and the repeat must end no run. |
-| 9 | Fleets' disks are in memory, so a sync takes no time. | **Open.** `scripts/testing/apart --syncs-take` slows them by hand. |
+| 9 | Fleets' disks are in memory, so a sync takes no time. | The fleets' tests of failover and of restores now have syncs of 5 ms, and `scripts/testing/apart --syncs-take` gives any test slower ones. **The other fleets and the labs still have none.** |
 | 10 | Expected failures of lost data and wrong answers had become passing tests of smaller claims. | They are back, beside those: a repeat with no ID, a rollback that loses only an answer, a revocation that no keeper took, a resumed querier (two), a copy of a virtual machine (two), a host that a restore has no record of, and a match that it forgets. A copy of memory, or from an agent of 0.2.1, has none. |
 | 11 | A restore ends an excuse that was confirmed. | It stands, as a change of design that [the manual](../docs/monitors.md) states. The alarm then waits for that host, so no match is missed. |
 | 12 | Nothing demanded that overload leaves the sweeper's role alone. | `a_fleet_that_is_asked_too_much_keeps_its_sweeper` does. It overloads the hosts. **The moves at a million hosts, where the sweeper itself is short of CPU, have no test.** |

@@ -51,4 +51,11 @@ Each of the first two passed 100 times of 100 on three cores that 12 fleets kept
 ## Since 0.3.0
 
 Two more were traced: [one to the product](r4-late-tick-names-no-wait.md), and [one to its scene](r4-idle-sweep-races-a-test.md).
-`a_backup_may_be_restored_on_several_queriers` passed 24 times of 24 with syncs of 150 ms, eight at once on four busy cores. So the stall has still not been seen again. The ledger's tests now log at `info`, and CI keeps a failed test's logs.
+`a_backup_may_be_restored_on_several_queriers` passed 24 times of 24 with syncs that `strace` held up for 150 ms, eight at once on four busy cores. So the stall has still not been seen again. The ledger's tests now log at `info`, and CI keeps a failed test's logs.
+
+- `strace` is a poor way to slow a fleet's syncs. Even with `--seccomp-bpf` it stops a new thread at every call, which made those 70 times slower, and 7 tests of 20 lost their leader. With a preloaded library, 18 of 18 passed.
+- `a_copy_does_not_rule_out_a_match_that_only_a_lone_querier_heard` failed once, and it was the test. A querier that had just woken still named the last leader, so the test listed the clones during the election, and took the refusal for a failure. It now asks again, and checks every answer meanwhile as before.
+- `analysts_cannot_use_up_the_monitors_even_by_racing` lost its leader twice at a load of 400. It takes about 200 CPU-seconds, since each new monitor reads all the others, and now has the room of 16 fleets. That reading is not mended.
+- A test of keys once failed in CI, with no name or log kept. **It is not traced:** all eleven passed twice each on crowded cores. `a_share_that_hangs_…` passed eight times of eight there.
+- `monitors_due_every_second_leave_room_…` failed once of three, beside two other labs on four busy cores. One question was refused as overload.
+- Ten fleets failed in one moment at a load of 400, all for lack of a leader. Most tests still take such a refusal for a failure, so CI needs a machine that does not stall for seconds.

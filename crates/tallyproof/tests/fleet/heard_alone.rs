@@ -50,6 +50,8 @@ fn a_copy_does_not_rule_out_a_match_that_only_a_lone_querier_heard() {
     eventually("the copy is listed", || {
         let answer = rig.client.ask_at(0, INFECTED, None).and_then(|it| it.json::<Value>());
         assert_ne!(answer.unwrap_or_default()["interval"][1], 0, "the original is ruled out");
-        rig.run(&["host", "clones", "--json"]).contains("older_disk")
+        // A querier that has just woken still names the last leader, so there may be none yet.
+        let listed = rig.command(&["host", "clones", "--json"]).output().unwrap().stdout;
+        String::from_utf8_lossy(&listed).contains("older_disk")
     });
 }
