@@ -1,7 +1,8 @@
 //! Advisories about packages, as they are published and as people save them.
 
+use proptest::prelude::*;
 use serde_json::json;
-use tallyproof_indicators::feed::{FeedLists, Wanted};
+use tallyproof_indicators::feed::{FeedLists, Wanted, origin_named};
 use tallyproof_question::list::ListKind;
 
 /// The entries and then the remarks, or the refusal.
@@ -35,7 +36,7 @@ fn an_osv_record_gives_its_ranges_in_any_order_and_the_versions_outside_them() {
     ] {
         assert_eq!(
             read_as(None, &text),
-            "PyPI a <=1.5; PyPI a >=2.9 <2.10; PyPI a >=3.0; PyPI a =2.0"
+            "PyPI a <=1.5.0; PyPI a >=2.9 <2.10; PyPI a >=3.0; PyPI a =2.0.0"
         );
     }
     let yaml = "id: X-1\naffected:\n- package:\n    name: A_b\n    ecosystem: PyPI\n  ranges:\n  - type: ECOSYSTEM\n    events:\n    - introduced: 0\n    - fixed: 1.10\n";
@@ -55,6 +56,11 @@ fn each_distributions_ecosystem_becomes_the_release_that_its_hosts_report() {
         ("SUSE:Linux Enterprise Server 12 SP5-LTSS", "sles:12.5"),
         ("openSUSE:Leap 15.5", "opensuse-leap:15.5"),
         ("Wolfi", "wolfi:*"),
+        ("SUSE:Linux Enterprise Module for Python 3 15 SP5", "sles:15.5"),
+        ("SUSE:Linux Enterprise Module for Web and Scripting 12", "sles:12"),
+        ("Azure Linux:2", "mariner:2"),
+        ("Red Hat:enterprise_linux:10.1", "rhel:10"),
+        ("Red Hat:enterprise_linux_eus:10.0", "rhel:10.0"),
     ] {
         assert_eq!(
             read(&record(ecosystem, json!([{"introduced": "0"}, {"fixed": "1-2"}]))),
@@ -105,13 +111,13 @@ fn a_cell_of_versions_is_read_as_its_ranges_or_refused_with_its_line() {
     for (text, expected) in [
         (">= 2.0, < 2.15", "* a >=2.0 <2.15"),
         ("[2.0,2.15)", "* a >=2.0 <2.15"),
-        ("1.0 to 1.4; 2.x", "* a >=1.0 <=1.4; * a >=2 <3"),
+        ("1.0 to 1.4; 2.x", "* a >=1.0 <=1.4; * a =2.x"),
         ("<1.0 || >=2.0", "* a <1.0; * a >=2.0"),
         ("all", "* a"),
     ] {
         assert_eq!(cell(text), expected);
     }
-    for text in ["^1.2.0", "1.0.0-1.4.0", "1,5", "01/02/2030", "all but 1.0", "<2.x"] {
+    for text in ["^1.2.0", "1.0.0-1.4.0", "1,5", "01/02/2030", "all but 1.0", "<2.x.1"] {
         assert!(cell(text).starts_with("refused: line 2"), "{text}: {}", cell(text));
     }
 }
@@ -121,7 +127,7 @@ fn versions_that_may_not_be_the_affected_ones_are_refused_and_not_taken_as_exact
     for (table, expected) in [
         ("Malicious package versions\na,2.0", "* a =2.0"),
         ("Patched versions\na,>= 2.15", "* a <2.15"),
-        ("Introduced version,Fixed version\na,2.0,2.15", "* a <2.15"),
+        ("Introduced version,Fixed version\na,2.0,2.15", "* a >=2.0 <2.15"),
     ] {
         assert_eq!(read(&format!("Package,{table}")), expected);
     }
@@ -138,5 +144,173 @@ fn versions_that_may_not_be_the_affected_ones_are_refused_and_not_taken_as_exact
     ] {
         let said = read(&format!("Package,{table}"));
         assert!(said.starts_with("refused: line 2") && said.contains(cause), "{said}");
+    }
+}
+
+fn cell_of(ecosystem: &str, versions: &str) -> String {
+    read(&format!(
+        "name\tecosystem\tversions\na\t{ecosystem}\t\"{}\"",
+        versions.replace('"', "\"\"")
+    ))
+}
+
+#[test]
+fn a_cell_is_read_to_its_last_character() {
+    let two = "Maven a >=2.0-beta9 <2.3.1; Maven a >=2.13.0 <2.15.0";
+    for (text, expected) in [
+        ("[2.0-beta9,2.3.1), [2.13.0 , 2.15.0[", two),
+        (r#"["[2.0-beta9,2.3.1)", "[2.13.0,2.15.0)"]"#, two),
+        ("<2.3.1,>=2.0-beta9; <2.15.0,>=2.13.0", two),
+        ("2.0-beta9 before 2.3.1, 2.13.0 to <2.15.0", two),
+        ("5.3.x before 5.3.18", "Maven a >=5.3.x <5.3.18"),
+        ("(,1.0],[1.2],[1.4,)", "Maven a <=1.0; Maven a =1.2; Maven a >=1.4"),
+    ] {
+        assert_eq!(cell_of("maven", text), expected, "{text}");
+    }
+    for text in [
+        "[2.0,2.3.1",
+        "1.2.3 (1.2.4)",
+        "(1.2.3, 1.2.4)",
+        "<2.3.1, <2.12.2",
+        "5.3.x, <5.3.18",
+        "<2.0 || >=2.0",
+        ">=2.0 <1.0",
+        "2.0 to 1.0",
+        "1.0..1.4",
+        "1.0.0-2.0.0-beta",
+        "2030-01-02",
+    ] {
+        assert!(cell_of("maven", text).starts_with("refused: line 2"), "{text}");
+    }
+    assert_eq!(cell_of("npm", "1.0 to 1.4; 2.1"), "npm a >=1.0.x <=1.4.x; npm a =2.1.x");
+    assert!(cell_of("npm", "1.2.3.4").starts_with("refused"));
+    assert_eq!(cell_of("Debian 12", "<1.1.1x-1"), "debian:12 a <1.1.1x-1");
+}
+
+#[test]
+fn a_cell_gives_each_release_that_it_names_or_is_not_checked() {
+    assert_eq!(cell_of("RHEL 9.x", "all"), "rhel:9 a");
+    assert_eq!(
+        cell_of("Debian 11, 12 (bookworm) and Ubuntu 22.04 LTS", "all"),
+        "debian:11 a; debian:12 a; ubuntu:22.04 a"
+    );
+    for text in ["Debian 10 to 12", "Debian 11 12", "npm, NuGet"] {
+        assert!(cell_of(text, "all").contains("Not checked"), "{text}");
+    }
+}
+
+#[test]
+fn a_name_is_one_that_a_package_can_have_or_its_row_is_damaged() {
+    let row = |heading, cells| format!("{heading},Version\n{cells},1.0.1");
+    for (text, expected) in [
+        ("|Package|Version|\n|[my\\_a](https://example.org/a)|1.0.1|".into(), "* my_a"),
+        ("pypi:a:1.0.1".into(), "PyPI a"),
+        ("npm:@s/a@1.0.1".into(), "npm @s/a"),
+        ("a[extra]==1.0.1".into(), "* a"),
+        ("org.x:3d:jar:jdk8:1.0.1:compile".into(), "Maven org.x:3d"),
+        ("debian:12 a:all =1.0.1".into(), "debian:12 a"),
+        ("liba2.0-0:all 1.0.1".into(), "* liba2.0-0"),
+        (row("Package,Ecosystem,Scope", "a,npm,runtime"), "npm a"),
+        (row("Package,Ecosystem,Namespace", "scan-node,npm,scan"), "npm @scan/scan-node"),
+        (row("Package,Ecosystem,Group", "a,maven,a"), "Maven a:a"),
+    ] {
+        assert_eq!(read(&text), format!("{expected} =1.0.1"), "{text}");
+    }
+    for text in [
+        row("Package", "a (the fork)"),
+        row("Package", "https://example.org/a"),
+        row("Package,Ecosystem", "g:a,npm"),
+        row("Package", "a-1.0.1.jar"),
+        "a-1.0.1".into(),
+    ] {
+        assert!(read(&text).starts_with("refused: line"), "{text}: {}", read(&text));
+    }
+    let debian = origin_named("Debian:12").ok();
+    let given = FeedLists::of_packages(b"liba.so:amd64 <2", debian, false).unwrap();
+    assert_eq!(given.lists[0].entries, ["debian:12 liba.so <2"]);
+}
+
+#[test]
+fn every_row_of_a_file_is_taken_or_makes_the_check_incomplete() {
+    let (other, ours) =
+        (json!({"name": "b", "version": "9.9.9"}), json!({"name": "a", "version": "1.2.3"}));
+    for (text, is_taken) in [
+        (
+            json!({"name": "list", "version": "2.0.0", "compromised": [other, ours]}).to_string(),
+            true,
+        ),
+        (json!({"packages": [other], "second_wave": [ours]}).to_string(), true),
+        (json!({"packages": [other], "second_wave": ["a@1.2.3"]}).to_string(), true),
+        (json!([other, {"name": "a"}]).to_string(), true),
+        (json!([["Package", "Version"], ["b", "9.9.9"], ours]).to_string(), true),
+        (json!({"b": "9.9.9", "a": {"versions": ["1.2.3"]}}).to_string(), true),
+        (r#"{"a": [], "b": ["9.9.9"]}"#.into(), true),
+        (r#"{"a": "1.2.3", "a": "1.2.4"}"#.into(), true),
+        (format!("{other}\n{ours}"), true),
+        ("a,1.2.3\nPackage,Version\nb,9.9.9".into(), true),
+        ("No,Package,Version\n#1,a,1.2.3\n2,b,9.9.9".into(), true),
+        ("a 1.2.3\nPackage,Version\nb,9.9.9".into(), false),
+        (json!({"packages": [other], "second_wave": ["a"]}).to_string(), false),
+        (json!([other, {"name": "a", "bad": "1.2.3"}]).to_string(), false),
+        (json!({"packages": [other], "cargo": ["a@1.2.3"]}).to_string(), false),
+    ] {
+        let read = FeedLists::of_packages(text.as_bytes(), None, false).unwrap();
+        let has = read.lists[0].entries.iter().any(|it| it == "* a" || it == "* a =1.2.3");
+        assert!(has == is_taken && (has || read.lacks_packages), "{text}: {read:?}");
+    }
+    let with_notes = json!({"title": "A list", "tags": ["worm"], "authors": [{"name": "Ann"}], "packages": [ours]});
+    assert_eq!(read(&with_notes.to_string()), "* a =1.2.3");
+}
+
+#[test]
+fn a_record_with_nothing_to_look_for_is_no_failure_among_others() {
+    let of = |ecosystem| record(ecosystem, json!([{"introduced": "0"}]));
+    let withdrawn = r#""withdrawn": "2030-01-01", "modified": "2030-01-01", "id""#;
+    for (text, is_whole) in [
+        (of("npm").replace(r#""id""#, withdrawn), true),
+        (format!(r#"{{{withdrawn}: "X-1"}}"#), true),
+        (of("crates.io"), false),
+        (of("Debian:10").replace(r#""a""#, r#""*""#), false),
+        (record("npm", json!([{"introduced": "1.0.0"}, {"fixed": "1.0.0"}])), false),
+    ] {
+        let read = FeedLists::of_packages(text.as_bytes(), None, false).unwrap();
+        assert!(read.lists.is_empty() && read.lacks_packages != is_whole, "{text}: {read:?}");
+    }
+}
+
+#[test]
+fn rows_with_the_fixes_of_several_branches_are_refused_unless_each_says_where_it_begins() {
+    assert!(read("Package,Fixed\na,2.3.1\na,2.12.2").starts_with("refused: line 3"));
+    assert_eq!(
+        read("Package,Fixed,CVE\na,2.3.1,CVE-2030-1\na,2.12.2,CVE-2030-2"),
+        "* a <2.3.1; * a <2.12.2"
+    );
+    assert_eq!(
+        read("Package,Fixed,Introduced\na,2.3.1,2.0\na,2.12.2,2.4"),
+        "* a >=2.0 <2.3.1; * a >=2.4 <2.12.2"
+    );
+}
+
+#[test]
+fn a_table_of_indicators_gives_its_packages_as_a_further_list() {
+    let table = "type,indicator\ndomain,bad-one[.]com\nnpm package,a@1.2.3\npackage,b.io==2.0.1";
+    let said = read_as(None, table);
+    assert!(said.starts_with("bad-one.com; npm a =1.2.3; * b.io =2.0.1"), "{said}");
+    assert!(!said.contains("line 3") && !said.contains("Not checked"), "{said}");
+    let seen_in_npm = "type,ecosystem,value\ndomain,npm,bad-one.com\npackage,npm,a@1.2.3";
+    assert!(read_as(None, seen_in_npm).starts_with("bad-one.com; npm a =1.2.3"));
+    assert!(read(table).starts_with("npm a =1.2.3; * b.io =2.0.1; Not checked"));
+}
+
+proptest! {
+    #[test]
+    fn no_version_in_a_cell_is_dropped_unsaid(
+        parts in prop::collection::vec((r"[\[(<>=, ;|)\]]{0,3}| to | before ", 1..9_u8), 1..5),
+        end in r"[)\] ]?",
+    ) {
+        let cell = String::from_iter(parts.iter().map(|(before, it)| format!("{before} {it}.0.1")));
+        let said = cell_of("maven", &(cell + &end));
+        let has_all = parts.iter().all(|it| said.contains(&format!("{}.0.1", it.1)));
+        prop_assert!(has_all || said.starts_with("refused"), "{said}");
     }
 }

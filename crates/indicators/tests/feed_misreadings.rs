@@ -183,9 +183,13 @@ fn a_reports_link_that_is_neither_labelled_nor_defanged_is_asked_about() {
 
 #[test]
 fn the_name_of_an_image_or_a_package_does_not_list_its_registry_or_its_maker() {
+    let table = "artifact_type,name,versions\ndomain,evil-c2.com,\ndocker image,images.example.org/a/b,0.1\n\
+                 npm package,@example.org/lint,1.8\nGo module,example.org/a/b,1";
+    assert_eq!(
+        entries(&read(table, None, None)),
+        "evil-c2.com npm @example.org/lint =1.8.x Go example.org/a/b =1"
+    );
     for feed in [
-        "artifact_type,name,versions\ndomain,evil-c2.com,\ndocker image,images.example.org/a/b,0.1\n\
-         npm package,@example.org/lint,1.8\nGo module,example.org/a/b,1",
         "evil-c2.com\nghcr.io/maker/tool:1.2\n@example.org/lint",
         r#"[{"type": "image", "value": "images.example.org/a/b"}, {"domain": "evil-c2.com"}]"#,
     ] {
@@ -306,5 +310,47 @@ fn a_network_whose_record_also_gives_a_host_in_it_is_asked_about() {
         "203.0.113.7\n203.0.0.0/12",
     ] {
         assert!(entries(&read(feed, None, None)).contains("203.0.0.0/12"), "{feed}");
+    }
+}
+
+#[test]
+fn a_range_is_whole_though_its_parts_are_on_several_lines_or_in_other_notations() {
+    for (feed, expected) in [
+        ("Start IP: 91.200.12.1\nEnd IP: 91.200.12.99", "91.200.12.1-91.200.12.99"),
+        (
+            "set start-ip 91.200.12.1\nset color 3\nset end-ip 91.200.12.99",
+            "91.200.12.1-91.200.12.99",
+        ),
+        (
+            "<r>\n <end>91.200.12.99</end>\n <start>91.200.12.1</start>\n</r>",
+            "91.200.12.1-91.200.12.99",
+        ),
+        (
+            r#"{"start": {"ip": "91.200.12.1"}, "end": {"ip": "91.200.12.99"}}"#,
+            "91.200.12.1-91.200.12.99",
+        ),
+        ("network: 91.200.12.0\nprefix: 24", "91.200.12.0/24"),
+        ("address 91.200.12.0\nnetmask 255.255.255.0", "91.200.12.0/24"),
+        ("91.200.12.0 (/24)", "91.200.12.0/24"),
+        ("ripencc|ZZ|ipv4|91.200.12.0|1024|20190101|allocated", "91.200.12.0/22"),
+        ("bad&#45;one.com\nfine.com CNAME rpz-passthru.", "bad-one.com"),
+    ] {
+        assert_eq!(entries(&read(feed, None, None)), expected, "{feed}");
+    }
+    assert!(refusal("- from: 91.200.12.1\n  to: 91.200.12.99").contains("--doubtful"));
+    let apart = read("It spread from 91.200.12.1\nand then went to 185.10.2.9", None, None);
+    assert_eq!(apart.lists[0].entries.len(), 2);
+}
+
+#[test]
+fn an_encoded_mail_is_refused_since_its_entries_may_be_broken() {
+    let body = "In all of the cases that we have seen, the implant calls up 91.200.12.1".to_owned();
+    for feed in [
+        "Content-Transfer-Encoding: quoted-printable\n\nIt calls 91.200.12.1=\n7 each minute."
+            .into(),
+        "Received: from 91.200.12.1\nContent-Transfer-Encoding: base64\n\nYmFkLmNvbQ==\n".into(),
+        format!("{body:>75}=\n7 each minute."),
+    ] {
+        assert!(refusal(&feed).contains("encoded e-mail"), "{feed}");
     }
 }

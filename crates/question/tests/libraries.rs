@@ -127,13 +127,15 @@ fn a_system_package_is_judged_by_the_entries_for_its_hosts_own_release() {
         "ubuntu:22.04 openssh <1:8.9p1-3ubuntu0.10",
         "rhel:9 openssh-server <0:8.7p1-38.el9_4.1",
         "rhel:9.2 openssh-server <0:8.7p1-30.el9_2.4",
+        "rhel:9 openssh <0:8.7p1-38.el9_4.1",
+        "rhel:9.2 openssh <0:8.7p1-30.el9_2.4",
         "sles:15.0 bash <4.4-9.1",
         "* zlib =1.2.13",
     ];
     for (release, manager, name, version, expected) in [
         (("debian", "12"), "dpkg", "openssh", "1:9.2p1-2+deb12u2", Some(true)),
         (("debian", "12"), "dpkg", "openssh", "1:9.2p1-2+deb12u3", Some(false)),
-        (("debian", "11"), "dpkg", "openssh", "1:8.4p1-5", Some(false)),
+        (("debian", "11"), "dpkg", "openssh", "1:8.4p1-5", None),
         (("debian", ""), "dpkg", "openssh", "1:9.2p1-1", None),
         (("debian", "13"), "dpkg", "xz-utils", "5.6.0-0.2", Some(true)),
         (("debian", "13"), "dpkg", "xz-utils", "5.6.1+really5.4.5-1", Some(false)),
@@ -155,6 +157,46 @@ fn a_system_package_is_judged_by_the_entries_for_its_hosts_own_release() {
 }
 
 #[test]
+fn a_host_fails_if_the_list_names_its_package_only_for_other_releases() {
+    let host = with_source(("debian", "11"), "dpkg", "fetch", "7.0-1");
+    for (entries, expected) in [
+        (&["debian:12 fetch <8-1"][..], None),
+        (&["debian:12 fetch <8-1", "debian:11 other <2-1", "* third =1"], None),
+        (&["ubuntu:22.04 fetch <8-1", "debian:11 other <2-1"], None),
+        (&["rhel:9 fetch-server <8-1"], None),
+        (&["debian:12 fetch <8-1", "debian:11 fetch <0"], Some(false)),
+        (&["debian:12 fetch-server <8-1", "debian:11 fetch <6-1"], None),
+        (&["rhel:9 fetch-server <8-1", "debian:11 fetch <6-1"], Some(false)),
+        (&["debian:12 fetch <8-1", "debian:* fetch <6-1"], Some(false)),
+        (&["debian:12 other <8-1", "npm fetch"], Some(false)),
+        (&["debian:12 fetch-server <8-1", "debian:11 fetch <8-1"], Some(true)),
+    ] {
+        assert_eq!(is_listed(&host, entries), expected, "{entries:?}");
+    }
+}
+
+#[test]
+fn a_list_reads_a_series_and_a_short_version_as_a_question_does() {
+    for (ecosystem, version, bounds, expected) in [
+        ("Maven", "2.0-beta9", "=2.x", Some(true)),
+        ("Maven", "3.0-beta1", "=2.x", Some(false)),
+        ("Maven", "5.3.0.RC1", ">=5.3.x <5.3.18", Some(true)),
+        ("Maven", "5.3.18", ">=5.3.x <5.3.18", Some(false)),
+        ("npm", "1.4.2", ">=1.0.x <=1.4.x", Some(true)),
+        ("npm", "1.10.0", "<=1.4.x", Some(false)),
+        ("PyPI", "2.0rc1", "=2.x", Some(true)),
+        ("PyPI", "1.4.2", "<=1.4", None),
+        ("PyPI", "1.4.2", "=1.4", None),
+        ("PyPI", "1.4.2", "<1.4", Some(false)),
+        ("PyPI", "1.4.2", "<=1.4.0", Some(false)),
+        ("PyPI", "1.4.0", "=1.4", Some(true)),
+    ] {
+        let host = with_library(ecosystem, "a", Some(version));
+        assert_eq!(is_listed(&host, &[&format!("* a {bounds}")]), expected, "{version} {bounds}");
+    }
+}
+
+#[test]
 fn a_host_that_lists_no_libraries_or_only_some_never_denies_one() {
     let facts = json!({"os": {"id": "debian", "version": "12"}, "packages": {}});
     assert_eq!(is_listed(&host(facts.clone()), &["a@1.0.0"]), None);
@@ -170,8 +212,10 @@ fn a_host_that_lists_no_libraries_or_only_some_never_denies_one() {
 
 #[test]
 fn an_entry_that_could_match_nothing_is_refused_from_a_list_of_packages() {
-    for entry in ["left-pad", "crates.io a =1", "npm a 1.0", "npm a >=", "npm a ^1.0", "npm a =1,2"]
-    {
+    let names = ["npm libc6:amd64", "PyPI a[b]", "* [a](b)", "Maven g:a:jar", "debian:12 a/b"];
+    let others =
+        ["left-pad", "crates.io a =1", "npm a 1.0", "npm a >=", "npm a ^1.0", "npm a =1,2"];
+    for entry in names.into_iter().chain(others) {
         assert!(encode(ListKind::Packages, &[entry]).is_err(), "{entry}");
     }
 }
@@ -193,10 +237,15 @@ fn a_package_is_not_denied_by_a_list_that_gives_its_architecture() {
         "libraries": [], "os": {"id": "debian", "version": "12"}, "package_manager": "dpkg",
         "packages": Value::from_iter(names), "source_packages": {},
     }));
-    for entry in ["debian:12 libc6:amd64", "* grub-efi-amd64:amd64 <6", "xz-libs.x86_64@5.6.0-2"] {
+    for entry in [
+        "debian:12 libc6:all",
+        "* libc6:any",
+        "* grub-efi-amd64:amd64 <6",
+        "xz-libs.x86_64@5.6.0-2",
+    ] {
         assert_eq!(is_listed(&debian, &[entry]), Some(true), "{entry}");
     }
-    let others = ["* libc6:amd64 <5", "* grub-efi", "* grub-efi-arm64:amd64", "npm libc6:amd64"];
+    let others = ["* libc6:amd64 <5", "* grub-efi", "* grub-efi-arm64:amd64", "npm libc6"];
     assert_eq!(is_listed(&debian, &others), Some(false));
     assert_eq!(
         is_listed(&with_library("Maven", "a.b:native", None), &["Maven native"]),

@@ -213,6 +213,14 @@ impl Reader<'_> {
             let fields =
                 || object.0.iter().filter_map(|(key, it)| Some((&**key, it.scalar()?))).collect();
             self.join(first, fields, is_a_row);
+        } else if let [start, end] = &self.entries[first..]
+            && let [(one, _), (other, _)] = &object.0[..]
+            && ranges::are_ends(&[one.to_string(), other.to_string()])
+        {
+            // Each end is in an object of its own.
+            let fields =
+                vec![(&**one, start.value.clone().into()), (other, end.value.clone().into())];
+            self.join(first, || fields, true);
         }
         if object.is_withdrawn() {
             withdraw(&mut self.entries[first..]);

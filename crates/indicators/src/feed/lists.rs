@@ -6,7 +6,7 @@ use std::collections::{BTreeSet, HashSet};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use tallyproof_indicator_types::Reading;
-use tallyproof_question::list::{ListKind, MAX_ENTRIES, written_name};
+use tallyproof_question::list::{ListKind, MAX_ENTRIES, Origin, written_name};
 use tallyproof_question::spelling::Addresses;
 
 use super::column::Column;
@@ -15,6 +15,7 @@ use super::given::{FeedList, FeedLists};
 use super::labels::Place;
 use super::lazy::Json;
 use super::network::Habit;
+use super::packages::Advisory;
 use super::room::Room;
 use super::{
     Entry, Feed, Kind, account, as_text, json, messages, packages, ranges, rows, sites, text,
@@ -28,7 +29,7 @@ const WIDE_NAMED: usize = 10;
 /// What to take from a feed.
 #[derive(Clone, Debug, Default)]
 pub struct Wanted {
-    /// Only this kind. Without it: addresses, domains and hashes, or else packages.
+    /// Only this kind. Without it: addresses, domains, hashes and packages.
     pub kind: Option<ListKind>,
     pub reading: Reading,
     /// Leave out an entry that is damaged, with a remark, in place of refusing the feed.
@@ -40,18 +41,19 @@ impl FeedLists {
     pub fn read(bytes: &[u8], wanted: &Wanted) -> Result<Self> {
         let text = as_text(bytes, MAX_FILE_BYTES)?;
         let is_left_open = wanted.kind.is_none() && wanted.reading.column.is_none();
-        let packages = || packages::read(&text, wanted.skip_damaged);
+        let packages =
+            || Advisory::read(&text, None, wanted.skip_damaged).map(Advisory::into_lists);
         let read = if wanted.kind == Some(ListKind::Packages) {
             messages::refuse(&text, false)?;
             packages()?
         } else if is_left_open && packages::is_record(&text) {
             packages()?
         } else if is_left_open && packages::is_table(&text) {
-            Self::of_indicators(Cow::Borrowed(&text), wanted)?.or_packages(packages())?
+            Self::of_table(&text, wanted)?
         } else {
-            Self::of_indicators(text, wanted)?
+            Self::of_indicators(text, wanted, &HashSet::new())?
         };
-        let what = wanted.kind.map_or("addresses, domains or hashes", ListKind::name);
+        let what = wanted.kind.map_or("addresses, domains, hashes or packages", ListKind::name);
         ensure!(!read.lists.is_empty(), "it has no {what}. {}", read.remarks.join(" "));
         for FeedList { kind, entries } in &read.lists {
             let (count, kind) = (entries.len(), kind.name());
@@ -63,26 +65,40 @@ impl FeedLists {
         Ok(read)
     }
 
-    /// A table of packages gives those, unless it has indicators too.
-    fn or_packages(mut self, packages: Result<Self>) -> Result<Self> {
-        // A name may look like a domain, and a version like an address.
-        let lists = packages.iter().flat_map(|it| &it.lists);
-        let words = lists
-            .flat_map(|it| &it.entries)
-            .flat_map(|it| it.split([' ', '<', '>', '=', ':', '/']));
-        let words = HashSet::<_>::from_iter(words.map(str::to_lowercase));
-        self.lists.iter_mut().for_each(|list| list.entries.retain(|it| !words.contains(it)));
-        self.lists.retain(|it| !it.entries.is_empty());
-        if self.lists.is_empty() {
-            return packages;
-        }
-        self.remarks.extend(
-            packages.ok().map(|_| "Its packages are taken only with `--kind packages`.".into()),
-        );
-        Ok(self)
+    /// For one of several files of an advisory, so it may give no list. `origin` is whose a package
+    /// is, where its row does not say.
+    pub fn of_packages(bytes: &[u8], origin: Option<Origin>, skip_damaged: bool) -> Result<Self> {
+        let text = as_text(bytes, MAX_FILE_BYTES)?;
+        messages::refuse(&text, false)?;
+        Ok(Advisory::read(&text, origin, skip_damaged)?.into_lists())
     }
 
-    fn of_indicators(mut text: Cow<'_, str>, wanted: &Wanted) -> Result<Self> {
+    /// A table of packages gives those, and any indicators that it has beside them.
+    fn of_table(text: &str, wanted: &Wanted) -> Result<Self> {
+        let advisory = Advisory::read(text, None, true).unwrap_or_default();
+        let mut all = Self::of_indicators(text.into(), wanted, &advisory.lines)?;
+        let packages = advisory.beside_indicators().into_lists();
+        // A name may look like a domain, and a version like an address.
+        let entries = packages.lists.iter().flat_map(|it| &it.entries);
+        let words = entries.flat_map(|it| it.split([' ', '<', '>', '=', ':', '/']));
+        let words = HashSet::<_>::from_iter(words.map(str::to_lowercase));
+        all.lists.iter_mut().for_each(|list| list.entries.retain(|it| !words.contains(it)));
+        all.lists.retain(|it| !it.entries.is_empty());
+        if all.lists.is_empty() {
+            return Ok(Advisory::read(text, None, wanted.skip_damaged)?.into_lists());
+        }
+        all.lists.extend(packages.lists);
+        all.remarks.extend(packages.remarks);
+        all.left_out.extend(packages.left_out);
+        Ok(Self { lacks_packages: packages.lacks_packages, ..all })
+    }
+
+    /// The lines `of_packages` are another reader's to account for.
+    fn of_indicators(
+        mut text: Cow<'_, str>,
+        wanted: &Wanted,
+        of_packages: &HashSet<usize>,
+    ) -> Result<Self> {
         ensure!(!json::is_advisory_in_yaml(&text), json::ADVISORY);
         let is_of_text = wanted.kind == Some(ListKind::Text);
         messages::refuse(&text, is_of_text)?;
@@ -116,6 +132,9 @@ impl FeedLists {
             let lines = HashSet::<_>::from_iter(unread.iter().map(|it| it.line));
             entries.retain(|it| it.kind != Kind::Text || !lines.contains(&it.line));
             entries.extend(unread);
+            entries.retain(|it| {
+                it.kind != Kind::Text || it.line.is_none_or(|it| !of_packages.contains(&it))
+            });
             Self::of_entries(entries, wanted)?
         };
         let count = read.lists.iter().map(|it| it.entries.len()).sum();
@@ -174,7 +193,8 @@ impl FeedLists {
         let named = rest.entries.iter().filter(|it| it.kind != Kind::Text);
         let left_out = named.map(Entry::quoted).collect();
         remarks.extend(rest.left_out());
-        Self { lists, remarks, reading: Reading::default(), left_out, is_like_a_message: false }
+        let (reading, lacks_packages, is_like_a_message) = Default::default();
+        Self { lists, remarks, reading, left_out, lacks_packages, is_like_a_message }
     }
 
     fn of_entries(entries: Vec<Entry>, wanted: &Wanted) -> Result<Self> {
@@ -211,7 +231,7 @@ impl FeedLists {
 }
 
 impl FeedList {
-    fn of(kind: ListKind, entries: Vec<String>) -> Option<Self> {
+    pub(super) fn of(kind: ListKind, entries: Vec<String>) -> Option<Self> {
         (!entries.is_empty()).then(|| Self { kind, entries: super::each_once(entries) })
     }
 }

@@ -33,6 +33,12 @@ static ERROR: LazyLock<Regex> = LazyLock::new(|| {
         r"(?im)^\W*(?:error\s*(?::|code|[0-9]|$)|(?:HTTP\S* )?[45][0-9]{2}:? [a-z]|(?:forbidden|unauthori[sz]ed)\W*$)|not found|access denied|too many requests|rate limit|(?:quota|limit) exceeded|try again|(?:for|under|scheduled) maintenance|(?:service|temporarily) unavailable|bad gateway|gateway time|server error|(?:invalid|missing|expired) (?:api.?key|auth|token)",
     )
 });
+/// Its encoding may break a word anywhere, or hide it.
+static ENCODED_MAIL: LazyLock<Regex> = LazyLock::new(|| {
+    let quoted = r"(?i:quoted-printable)(?s:.*?)=(?:\n|[0-9A-F]{2})";
+    let base64 = r"(?i:base64)[ \t]*\n(?:.+\n)*\n[A-Za-z0-9+/]{4,}={0,2}$";
+    regex(&format!(r"(?m)^(?i:content-transfer-encoding):\s*(?:{quoted}|{base64})"))
+});
 static MESSAGE_MEMBER: LazyLock<Regex> =
     LazyLock::new(|| regex(r#"(?i)"(?:message|error\w*)"\s*:\s*\[?\s*"[^"]"#));
 static DATE_OR_TIME: LazyLock<Regex> =
@@ -47,6 +53,10 @@ pub fn refuse(text: &str, has_sentences: bool) -> Result<()> {
     ensure!(
         !PAGE.is_match(start),
         "this is a web page, and not a feed: check where it came from, or save an advisory's page as text"
+    );
+    ensure!(
+        has_sentences || !ENCODED_MAIL.is_match(text) && !has_soft_break(text),
+        "this is an encoded e-mail, in which an entry may be broken or hidden: open it, and save its text or its attachment"
     );
     let is_error = match object(text) {
         Some(object) => tells_of_failure(&object),
@@ -98,6 +108,18 @@ pub fn could_be_one(text: &str, entries: usize) -> bool {
 /// The same for a list of text, whose entries may be sentences too.
 pub fn could_be_one_among_sentences(text: &str, entries: usize) -> bool {
     !json::is_json(text) && could_be_one(text, entries) && ERROR.is_match(text)
+}
+
+/// As the body of a quoted-printable e-mail has: a sentence that fills its line is cut with `=`.
+fn has_soft_break(text: &str) -> bool {
+    text.match_indices("=\n").any(|(at, _)| {
+        let line = text[..at].rsplit('\n').next().unwrap_or_default();
+        let word = line.rsplit(' ').next().unwrap_or_default();
+        (72..=75).contains(&line.len())
+            && word.len() < line.len()
+            && word.contains('.')
+            && !word.contains(['?', '/'])
+    })
 }
 
 fn content(text: &str) -> impl Iterator<Item = &str> {

@@ -34,9 +34,24 @@ static WITH_MASK: LazyLock<Regex> = LazyLock::new(|| {
     let mask = format!("(?:255|0){DOT}[0-9]+{DOT}[0-9]+{DOT}[0-9]+");
     let between = r#"[\s,;|"/(]+(?i:(?:subnet |net)?mask[\s:=]+)?"#;
     regex(&format!(
-        r"({})(?:{between}({mask})|(?: /|\t/| / |/ |\[/\])([0-9]{{1,2}})($|[^\w.\[/:-]))",
+        r"({})(?:{between}({mask})|(?:[ \t]+/ ?|/ |\[/\]|[ \t]*[(\[]/)([0-9]{{1,2}})($|[^\w.\[/:-]))",
         ipv4()
     ))
+});
+/// A registry's record of a delegation gives a count of addresses, or for IPv6 a length.
+static DELEGATION: LazyLock<Regex> =
+    LazyLock::new(|| regex(r"(ipv[46]\|)([[:xdigit:].:]+)\|([0-9]+)\|"));
+/// A line that is one label and its value, as in YAML, XML, a device's settings or a report.
+static LABELLED: LazyLock<Regex> = LazyLock::new(|| {
+    regex(
+        r"^[^\w]*((?:[A-Za-z][\w-]*[^\w:]*:?[^\w:]*)+?)\b([0-9][0-9.\[\]]*?|[[:xdigit:]]*:[[:xdigit:]:]+)(?:</.*|[^\w:]*)$",
+    )
+});
+/// Such a label can only be of a range's end.
+static PLAIN_END: LazyLock<Regex> = LazyLock::new(|| {
+    regex(
+        "^(?:(?:set|ip|range) ?)*(?:start|begin|first|end|stop|last)(?:ing)?(?: ?(?:ip|addr|address|range))*$",
+    )
 });
 /// What may make a range of the address before it: a length, another address, or a last number.
 static REST: LazyLock<Regex> = LazyLock::new(|| {
@@ -63,7 +78,7 @@ fn ipv4() -> String {
 
 /// Writes each range in a tidy text as one word.
 pub fn as_words(text: &str) -> Cow<'_, str> {
-    if ![&TWO_ENDS, &LAST_NUMBERS, &WITH_MASK].iter().any(|it| it.is_match(text)) {
+    if ![&TWO_ENDS, &LAST_NUMBERS, &WITH_MASK, &DELEGATION].iter().any(|it| it.is_match(text)) {
         return text.into();
     }
     let or_as_it_is = |found: &Captures, range: Option<String>, after: &str| {
@@ -90,7 +105,72 @@ pub fn as_words(text: &str) -> Cow<'_, str> {
             or_as_it_is(it, (!has_host_bits(&prefix)).then_some(prefix), &it[4])
         }
     });
+    let text = DELEGATION.replace_all(&text, |it: &Captures| {
+        let range = || match (it[2].parse().ok()?, it[3].parse::<u32>().ok()?) {
+            (IpAddr::V4(first), count) => {
+                let last = first.to_bits().checked_add(count.checked_sub(1)?)?;
+                Some(format!("{}{first}-{}|", &it[1], std::net::Ipv4Addr::from_bits(last)))
+            }
+            (first, length) => Some(format!("{}{first}/{length}|", &it[1])),
+        };
+        range().unwrap_or_else(|| it[0].into())
+    });
     text.into_owned().into()
+}
+
+/// Joins a range whose parts are on lines of their own, each after its label.
+#[derive(Default)]
+pub struct AcrossLines {
+    /// The last line with a label and one address: its number, and those two.
+    open: Option<(usize, String, String)>,
+}
+
+impl AcrossLines {
+    /// Other members may stand between the two parts.
+    const MOST_LINES_APART: usize = 4;
+
+    /// The `entries` must end with those of this line.
+    pub fn note(&mut self, number: usize, line: &str, entries: &mut Vec<Entry>) {
+        let open = self.open.take().filter(|it| number - it.0 <= Self::MOST_LINES_APART);
+        let has_address =
+            entries.last().is_some_and(|it| it.line == Some(number) && it.kind == Kind::Address);
+        let may_be_one = (has_address || open.is_some()) && !line.starts_with(char::is_numeric);
+        let Some(field) = may_be_one.then(|| LABELLED.captures(line)).flatten() else {
+            return self.open = open;
+        };
+        let (label, value) = (words_of(&field[1]), refang(&field[2]).to_string());
+        if !open.as_ref().is_some_and(|it| Self::join(it, (number, &label, &value), entries)) {
+            self.open = if has_address { Some((number, label, value)) } else { open };
+        }
+    }
+
+    fn join(
+        open: &(usize, String, String),
+        own: (usize, &str, &str),
+        entries: &mut Vec<Entry>,
+    ) -> bool {
+        let fields = [(open.1.as_str(), open.2.as_str().into()), (own.1, own.2.into())];
+        let range = by_labels(&fields).filter(|it| !has_host_bits(it));
+        let all = range.as_deref().and_then(Addresses::parse).filter(|it| span(it) > 0);
+        let usual = range.and_then(|it| ListKind::Addresses.usual(&it).ok());
+        let Some((all, usual)) = all.zip(usual) else { return false };
+        let is_sure = usual.contains('/') && is_block(&all)
+            || fields.iter().all(|it| PLAIN_END.is_match(it.0));
+        let start = entries.iter().rposition(|it| it.line < Some(open.0)).map_or(0, |at| at + 1);
+        if is_sure {
+            let ends = fields.map(|it| ListKind::Addresses.usual(&it.1).ok());
+            let is_end = |it: &mut Entry| ends.iter().flatten().any(|end| *end == it.value);
+            entries.extract_if(start.., is_end).for_each(drop);
+        } else if !is_near(&all) {
+            return false;
+        }
+        let kind = if is_sure { Kind::Address } else { Kind::Doubtful(Doubt::Range) };
+        // Entries stay in the order of their lines, and each line that was read keeps one.
+        let entry = |line| Entry { line: Some(line), ..Entry::new(kind.clone(), &usual) };
+        entries.insert(start, entry(open.0));
+        entries.extend(is_sure.then(|| entry(own.0)));
+        true
+    }
 }
 
 /// The range that this address may be the start of.

@@ -35,6 +35,7 @@ pub fn entries(text: &str, alone: Option<Place>) -> Result<Vec<Entry>> {
     let room = Room::of(text);
     let (mut entries, mut heading, habit) = (Vec::new(), None::<Heading>, Habit::of(text));
     let (mut follows_a_row, mut is_among_sources, mut lines) = (false, false, lines(text));
+    let mut across_lines = ranges::AcrossLines::default();
     while let Some((number, line)) = lines.next() {
         let is_comment = is_comment(line, heading.as_ref().map(|it| it.delimiter));
         let rest = if is_comment { line } else { from_line(text, line) };
@@ -74,6 +75,9 @@ pub fn entries(text: &str, alone: Option<Place>) -> Result<Vec<Entry>> {
             follows_a_row = is_row && !is_comment;
         }
         entries.extend(found.into_iter().map(|it| Entry { line: Some(number), ..it }));
+        if !is_row && !is_comment {
+            across_lines.note(number, line, &mut entries);
+        }
         room.check(entries.len())?;
     }
     Ok(entries)

@@ -55,6 +55,7 @@ pub struct Sign<'a> {
 /// With nothing invisible, and every defanged dot as `[.]`.
 pub fn tidy(text: &str) -> String {
     let text = without_invisibles(text).replace('．', ".").replace(['\u{2010}', '\u{2011}'], "-");
+    let text = if text.contains("&#") { without_references(&text) } else { text };
     if !text.contains(['[', ']', '(', '{']) {
         return text;
     }
@@ -65,6 +66,16 @@ pub fn tidy(text: &str) -> String {
     });
     let text = ODD_COLON.replace_all(&text, "[:]$1");
     HALF_DEFANGED.replace_all(&text, "$1[.]$2").into()
+}
+
+/// XML and HTML may write any character by its number, as in `bad&#45;one.com`.
+fn without_references(text: &str) -> String {
+    static REFERENCE: LazyLock<Regex> = LazyLock::new(|| regex("&#([xX]?)([[:xdigit:]]{1,6});"));
+    let character = |it: &Captures| {
+        let number = u32::from_str_radix(&it[2], if it[1].is_empty() { 10 } else { 16 });
+        number.ok().and_then(char::from_u32).map_or_else(|| it[0].to_owned(), String::from)
+    };
+    REFERENCE.replace_all(text, character).into()
 }
 
 /// In the order of the text, which must be [`tidy`].

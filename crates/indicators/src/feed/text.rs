@@ -142,6 +142,8 @@ pub fn is_comment(line: &str, delimiter: Option<u8>) -> bool {
         // An ad blocker's list has these before a comment, and before what it lets through.
         || line.starts_with("! ")
         || line.starts_with("@@|")
+        // So has a resolver's policy zone.
+        || line.contains("rpz-passthru")
         || line.starts_with(';') && delimiter != Some(b';')
 }
 

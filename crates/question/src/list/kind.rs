@@ -64,9 +64,12 @@ impl ListKind {
             Self::Domains => listed_domain(entry).ok_or("a domain, such as example.com"),
             Self::Hashes => hash_key(entry).ok_or("an MD5, a SHA-1 or a SHA-2, in hex"),
             Self::Text => text_key(entry),
-            Self::Packages => Affected::parse(entry).map(|it| it.key()).ok_or(
-                "an ecosystem, a name and any versions, such as `npm left-pad >=1.1.0 <1.3.0`",
-            ),
+            Self::Packages => {
+                let entry = Affected::parse(entry).filter(|it| it.origin.could_name(&it.name));
+                entry.map(|it| it.key()).ok_or(
+                    "an ecosystem, a name and any versions, such as `npm left-pad >=1.1.0 <1.3.0`",
+                )
+            }
         }
     }
 

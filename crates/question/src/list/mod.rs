@@ -7,6 +7,7 @@
 
 pub(crate) mod hits;
 mod kind;
+mod names;
 mod packages;
 mod search;
 mod table;

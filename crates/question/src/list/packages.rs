@@ -18,18 +18,22 @@ use crate::source_names::{architectures, before_architecture};
 use crate::spelled::Spelled;
 use crate::texts::library_names::LibraryName;
 use crate::value::Value;
-use crate::version::{self, UNREADABLE, without_epoch};
+use crate::version::{self, SERIES, UNREADABLE, without_epoch};
 use crate::{Ecosystem, LIBRARIES, SYSTEM_PACKAGES, Scheme, compare_versions};
 
 const NO_VERSION: Failure<'static> =
     Failure::Incomplete(b"it has a listed library whose files do not say which version it is");
 const NO_RELEASE: Failure<'static> =
     Failure::Incomplete(b"it has a listed package, and its os-release names no release");
+const OTHER_RELEASES: Failure<'static> =
+    Failure::Incomplete(b"it has a listed package, of which the list says nothing for its release");
 const OTHER_FIXES: Failure<'static> = Failure::Incomplete(
     b"it has the listed fixes of its point release, which may not be for all that its release lacks",
 );
 const NO_EPOCH: Failure<'static> =
     Failure::Incomplete(b"it has packages of a listed source rpm, which do not settle its epoch");
+/// A snap is no distribution's, whatever its name.
+const SNAP: &str = "snap";
 /// Reading one entry takes these.
 const READING_STEPS: usize = 20;
 /// A library that so many entries name is judged once for each version.
@@ -78,6 +82,17 @@ impl Bound {
         Self::SIGNS.into_iter().find_map(|(bound, sign)| Some((bound, text.strip_prefix(sign)?)))
     }
 
+    /// `None` if the two cannot be compared.
+    fn holds(self, scheme: Scheme, version: &str, limit: &str) -> Option<bool> {
+        // An rpm's advisory may leave its epoch out, where Debian's would mean 0 by that.
+        let bare = without_epoch(version.as_bytes()).and_then(|it| str::from_utf8(it).ok());
+        let is_left_out = scheme == Scheme::Rpm && without_epoch(limit.as_bytes()).is_none();
+        match compare_versions(scheme, bare.filter(|_| is_left_out).unwrap_or(version), limit) {
+            None if self == Self::Exactly => Some(version == limit),
+            order => order.map(self.test()),
+        }
+    }
+
     fn test(self) -> fn(Ordering) -> bool {
         match self {
             Self::From => Ordering::is_ge,
@@ -90,6 +105,11 @@ impl Bound {
 }
 
 impl Origin {
+    /// Its `os.id`.
+    fn system(&self) -> Option<&str> {
+        if let Self::System(own) = self { own.split(':').next() } else { None }
+    }
+
     /// Whether it speaks of this release, as in `rhel:9.4`.
     pub fn covers(&self, release: &str) -> bool {
         let Self::System(own) = self else { return *self == Self::Any };
@@ -120,7 +140,8 @@ impl fmt::Display for Affected {
 }
 
 impl Affected {
-    /// As it is displayed, or as `NAME@VERSION` of any origin.
+    /// As it is displayed, or as `NAME@VERSION` of any origin. Lists that earlier releases published may
+    /// have names that [no package can](Origin::could_name).
     pub fn parse(entry: &str) -> Option<Self> {
         let is_plain = entry.bytes().all(|it| it == b' ' || it.is_ascii_graphic());
         let mut words =
@@ -141,26 +162,14 @@ impl Affected {
                 && !version.contains(['*', ',', '|', '<', '>', '=']);
             is_one.then(|| (bound, version.to_owned()))
         };
-        let name = match &origin {
-            _ if name.contains(['<', '>', '=', '*']) => return None,
-            Origin::Library(ecosystem) => ecosystem.usual(name),
-            _ => name.into(),
-        };
+        let name = (!name.contains(['<', '>', '=', '*'])).then(|| origin.usual(name))?;
         Some(Self { origin, name, bounds: words.map(bound).collect::<Option<_>>()? })
     }
 
     /// Whether a whole version in this order is meant. `None` if it cannot be told.
     pub fn holds(&self, scheme: Scheme, version: &str) -> Option<bool> {
-        let within = |(bound, limit): &(Bound, String)| {
-            // An rpm's advisory may leave its epoch out, where Debian's would mean 0 by that.
-            let bare = without_epoch(version.as_bytes()).and_then(|it| str::from_utf8(it).ok());
-            let is_left_out = scheme == Scheme::Rpm && without_epoch(limit.as_bytes()).is_none();
-            match compare_versions(scheme, bare.filter(|_| is_left_out).unwrap_or(version), limit) {
-                None if *bound == Bound::Exactly => Ok(version == limit),
-                order => order.map(bound.test()).ok_or(()),
-            }
-        };
-        every(self.bounds.iter().map(within)).ok()
+        let within = |(bound, limit): &(Bound, String)| bound.holds(scheme, version, limit);
+        every(self.bounds.iter().map(|it| within(it).ok_or(()))).ok()
     }
 
     pub(super) fn key(&self) -> Key {
@@ -202,19 +211,24 @@ impl Affected {
         meter.spend_on_list((COMPARING_STEPS + text.len()) * self.bounds.len())?;
         let text = str::from_utf8(text).unwrap_or_default();
         let has_revisions = self.bounds.iter().all(|it| it.1.contains('-'));
-        match (rules.scheme, &self.origin) {
-            (Scheme::Library(_), _) => self.holds(rules.scheme, text).ok_or(UNREADABLE),
-            (_, Origin::System(_)) if has_revisions => {
-                self.holds(rules.scheme, text).ok_or(UNREADABLE)
+        every(self.bounds.iter().map(|(bound, limit)| {
+            let is_whole = match (rules.scheme, &self.origin) {
+                (Scheme::Library(_), _) => !version::may_be_a_series(limit, text),
+                (_, origin) => origin.system().is_some() && has_revisions,
+            };
+            if is_whole {
+                return bound.holds(rules.scheme, text, limit).ok_or(UNREADABLE);
             }
-            // These may be upstream's versions, which are read as in a question.
-            _ => every(self.bounds.iter().map(|(bound, limit)| {
-                let limit = Spelled::new(limit);
-                version::are(bound.test(), value, Value::Spelled(&limit), meter).map_err(|it| {
-                    if let Failure::OverBudget = it { Failure::OverBudget } else { UNREADABLE }
-                })
-            })),
-        }
+            // It may be upstream's version, or a whole series, and is read as in a question.
+            let limit = Spelled::new(limit);
+            version::are(bound.test(), value, Value::Spelled(&limit), meter).map_err(
+                |it| match it {
+                    Failure::OverBudget => Failure::OverBudget,
+                    Failure::Incomplete(_) => SERIES,
+                    _ => UNREADABLE,
+                },
+            )
+        }))
     }
 }
 
@@ -288,8 +302,8 @@ impl List<'_> {
             None => Ok(it.is_system_package(name)),
         };
         entries.retain(|it| !matches!(is_named(it), Ok(false)));
-        let is_of_this_system = |it: &Affected| matches!(&it.origin, Origin::System(own) if own.split_once(':').is_some_and(|it| it.0 == ecosystem && it.1 != "*"));
-        let lacks_release = entries.iter().any(is_of_this_system);
+        let silence =
+            if library.is_none() { self.silence(ecosystem, name, &entries, meter)? } else { None };
         entries.retain(|it| match library {
             Some(library) => [Origin::Any, Origin::Library(library.ecosystem)].contains(&it.origin),
             None => it.origin.covers(ecosystem),
@@ -316,12 +330,48 @@ impl List<'_> {
         if is_clear_of(&own)? {
             is_clear_of(&broader)?.then_some(()).ok_or(OTHER_FIXES)?;
             meter.cleared.borrow_mut().extend(is_costly.then(identity).flatten());
-            return if lacks_release { Err(NO_RELEASE) } else { Ok(None) };
+            return silence.map_or(Ok(None), Err);
         }
         let words = ["name", "version", "path"].into_iter().filter_map(|it| text(package, it));
         // That is the host itself.
         let words = words.filter(|it| *it != "/");
         Ok(Some(Vec::from_iter(words).join(" ").into_bytes().into()))
+    }
+
+    /// Why the `entries` that name a system package do not clear it, if none is for its release. An
+    /// advisory leaves out the releases that were never affected, but also those that it no longer
+    /// supports, and other vendors'.
+    fn silence(
+        &self,
+        release: &str,
+        name: &str,
+        entries: &[Affected],
+        meter: &Meter,
+    ) -> Outcome<'static, Option<Failure<'static>>> {
+        let system = release.split(':').next().unwrap_or_default();
+        let is_of_its_system = entries.iter().any(|it| it.origin.system() == Some(system));
+        let has_other = |it: &Affected| it.origin.system().is_some() && !it.origin.covers(release);
+        if release == SNAP || !entries.iter().any(has_other) {
+            return Ok(None);
+        } else if release == system
+            && entries.iter().any(|it| has_other(it) && it.origin.system() == Some(system))
+        {
+            return Ok(Some(NO_RELEASE));
+        } else if entries.iter().any(|it| it.origin.covers(release)) {
+            return Ok(None);
+        }
+        // Where one vendor names `openssh-server`, its own may name only the source, `openssh`.
+        for (end, _) in name.match_indices('-').filter(|_| !is_of_its_system) {
+            let is_its_own = |it: &Affected| {
+                it.origin.system().is_some()
+                    && it.origin.covers(release)
+                    && it.is_system_package(&name[..end])
+            };
+            if self.named_like(&name[..end], None, meter)?.iter().any(is_its_own) {
+                return Ok(None);
+            }
+        }
+        Ok(Some(OTHER_RELEASES))
     }
 
     /// An entry of this name, whatever its origin and versions.
@@ -363,9 +413,8 @@ impl List<'_> {
         let may_be = |it: Affected| match (library, &it.origin) {
             (Some(library), Origin::Any) => library.could_name(&it.name),
             (Some(library), origin) => *origin == Origin::Library(library),
-            // A system that names no release may be any.
-            (None, Origin::System(own)) if own.split(':').next() == Some(ecosystem) => true,
-            (None, origin) => origin.covers(ecosystem),
+            // An entry for another release would leave its package in doubt.
+            (None, origin) => !matches!(origin, Origin::Library(_)),
         };
         for entry in self.entries() {
             meter.spend_on_list(READING_STEPS)?;

@@ -25,7 +25,7 @@ use crate::meter::Meter;
 use crate::value::Value;
 
 pub const UNREADABLE: Failure<'static> = Failure::OutOfRange("version");
-const SERIES: Failure<'static> = Failure::Incomplete(
+pub const SERIES: Failure<'static> = Failure::Incomplete(
     b"a short version may mean one release or a whole series; end it with `.0` or with `.x`",
 );
 const NO_PRODUCT: Failure<'static> = Failure::Incomplete(
@@ -146,6 +146,11 @@ fn as_library(
         meter.spend(COMPARING_STEPS + COMPARING_STEPS_PER_BYTE * (ours.0.len() + asked.0.len()))?;
         ecosystem.order(ours.0, asked.0).ok_or(UNREADABLE)
     })
+}
+
+/// Whether `asked` is a series such as `3.x`, or could be the one that `installed` is in.
+pub fn may_be_a_series(asked: &str, installed: &str) -> bool {
+    parts::series(asked).is_some() || could_be_its_series(asked, installed)
 }
 
 /// As `3.0` could be that of 3.0.11, and not just the release 3.0.0.

@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use tallyproof_api::client::Client;
 use tallyproof_api::lists::{NamedList, NewFamily, NewList};
 use tallyproof_daemon::cli::Connection;
-use tallyproof_indicators::feed::{Wanted, origin_named};
-use tallyproof_question::list::{Affected, ListKind, Origin};
+use tallyproof_indicators::feed::{FeedLists, origin_named};
+use tallyproof_question::list::{ListKind, Origin};
 
 use super::ask;
 use super::lists::{self, Asking};
@@ -68,35 +68,29 @@ impl Advisory {
         let (entries, is_whole) = check.read()?;
         if check.dry_run {
             print(entries.iter().map(|it| harmless(it)))?;
-            return Ok(ExitCode::SUCCESS);
+            return Ok(lists::code_if_whole(is_whole));
         }
         let (client, name) = (self.connection.client()?, check.name());
         if let Err(error) = check.publish(&client, &name, entries) {
             return ask::refuse(&error, check.asking.json);
         }
         let code = check.asking.check(&client, &name, None)?;
-        Ok(if code == ExitCode::SUCCESS && !is_whole { ask::INCOMPLETE.into() } else { code })
+        Ok(if code == ExitCode::SUCCESS { lists::code_if_whole(is_whole) } else { code })
     }
 }
 
 impl Check {
     /// The entries, and whether nothing was left out.
     fn read(&self) -> Result<(Vec<String>, bool)> {
-        let kind = Some(ListKind::Packages);
-        let wanted = Wanted { kind, skip_damaged: self.skip_damaged, ..Wanted::default() };
+        let read =
+            |it: &[u8]| FeedLists::of_packages(it, self.ecosystem.clone(), self.skip_damaged);
         let (mut all, mut is_whole) = (BTreeSet::new(), true);
         for file in &self.files {
-            let feed = lists::read_feed(file, &wanted)?;
-            is_whole &= feed.left_out.is_empty();
-            for entry in feed.lists.into_iter().flat_map(|it| it.entries) {
-                let mut entry =
-                    Affected::parse(&entry).context("an entry must be in its usual form")?;
-                if let (Origin::Any, Some(origin)) = (&entry.origin, &self.ecosystem) {
-                    entry.origin = origin.clone();
-                }
-                all.insert(entry.to_string());
-            }
+            let feed = lists::read_feed(file, read)?;
+            is_whole &= !feed.lacks_packages;
+            all.extend(feed.lists.into_iter().flat_map(|it| it.entries));
         }
+        ensure!(!all.is_empty(), "there is no package that hosts can look for");
         Ok((all.into_iter().collect(), is_whole))
     }
 

@@ -19,11 +19,11 @@ use tallyproof_api::lists::{
 use tallyproof_daemon::cli::Connection;
 use tallyproof_indicators::feed::{Doubtful, FeedList, FeedLists, MAX_FILE_BYTES, Reading, Wanted};
 use tallyproof_question::list::{ListKind, MAX_ENTRIES, written_name};
-use tallyproof_question::{LIBRARIES, Question, SYSTEM_PACKAGES};
+use tallyproof_question::{LIBRARIES, Question};
 use tallyproof_sketch::{Answer, AskOptions, Status};
 
 use super::terminal::{PLAIN, harmless, heading, print, print_json, table, with_progress};
-use super::{ask, display, hits, releases};
+use super::{ask, display, hits};
 use crate::arguments::{escaped, seconds};
 
 const LISTS: &str = "/v1/lists";
@@ -48,8 +48,8 @@ pub struct List {
 enum Action {
     /// Publish a file's entries, or their next version
     ///
-    /// A file of several kinds gives NAME_addresses, NAME_domains and NAME_hashes. A list keeps its
-    /// name when a later file has more kinds, or fewer.
+    /// A file of several kinds gives NAME_addresses, NAME_domains and so on. A list keeps its
+    /// name when a later file has more kinds, or fewer. It exits with 4 if it has left out packages.
     Publish(Publish),
     /// Ask which hosts have touched an entry, and which entry. It exits as `ask` does
     Check(Check),
@@ -77,7 +77,7 @@ struct Publish {
     /// Text, CSV, STIX 2, MISP or OSV, defanged or not. `-` is standard input
     #[arg(long, value_name = "FILE")]
     from: PathBuf,
-    /// Take only this kind [default: addresses, domains and hashes, or else packages]
+    /// Take only this kind [default: addresses, domains, hashes and packages]
     #[arg(long, value_parser = PossibleValuesParser::new(ListKind::ALL.map(ListKind::name))
         .try_map(|name| serde_json::from_value::<ListKind>(name.into())))]
     kind: Option<ListKind>,
@@ -139,8 +139,10 @@ impl List {
             Action::Check(Check { name, since, asking }) => {
                 return asking.check(&client()?, &name, Some(since));
             }
-            Action::Publish(publish) if publish.dry_run => publish.print(publish.read(&[])?)?,
-            Action::Publish(publish) => publish.run(&client()?)?,
+            Action::Publish(publish) if publish.dry_run => {
+                return publish.print(publish.read(&[])?);
+            }
+            Action::Publish(publish) => return publish.run(&client()?),
             Action::List { json } => match client()?.get(LISTS)?.success()? {
                 reply if json => print_json(&reply.body)?,
                 reply => print(listing(&reply.json::<AllLists>()?.lists))?,
@@ -173,10 +175,10 @@ impl Publish {
             eprintln!("Taking only {:?}, as the last time.", harmless(column));
         }
         let wanted = Wanted { kind: self.kind, reading, skip_damaged: self.skip_damaged };
-        read_feed(&self.from, &wanted)
+        read_feed(&self.from, |it| FeedLists::read(it, &wanted))
     }
 
-    fn print(&self, feed: FeedLists) -> Result<()> {
+    fn print(&self, feed: FeedLists) -> Result<ExitCode> {
         feed.left_out.iter().for_each(|it| eprintln!("left out\t{}", harmless(it)));
         for list in feed.lists {
             match self.json {
@@ -186,16 +188,16 @@ impl Publish {
                 )?,
             }
         }
-        Ok(())
+        Ok(code_if_whole(!feed.lacks_packages))
     }
 
-    fn run(&self, client: &Client) -> Result<()> {
+    fn run(&self, client: &Client) -> Result<ExitCode> {
         let mut earlier = family(client, &self.name)?;
         let feed = self.read(&earlier)?;
         if feed.is_like_a_message {
             self.refuse_a_message(client, &earlier, &feed)?;
         }
-        let FeedLists { lists, reading, .. } = feed;
+        let FeedLists { lists, reading, lacks_packages, .. } = feed;
         let reading = (self.column.is_some() || reading != Reading::default()).then_some(reading);
         let is_alone = lists.len() == 1 && earlier.is_empty();
         let with_name = |FeedList { kind, entries }| {
@@ -222,7 +224,7 @@ impl Publish {
         for ShownList { list, .. } in earlier.iter().filter(|_| self.kind.is_none()) {
             eprintln!("The file has no {}, so {} stays as it was.", list.kind.name(), list.name);
         }
-        Ok(())
+        Ok(code_if_whole(!lacks_packages))
     }
 
     fn refuse_a_message(
@@ -253,9 +255,9 @@ impl Asking {
             };
             let lists = or_refusal(client, name, in_force(client, is_meant)?)?;
             let expression = question(&lists)?;
-            Ok((self.ask(client, &expression, since)?, expression, lists))
+            Ok((self.ask(client, &expression, since)?, expression))
         };
-        let (reply, expression, lists) = match ask() {
+        let (reply, expression) = match ask() {
             Ok(all) => all,
             Err(error) => return ask::refuse(&error, self.json),
         };
@@ -268,15 +270,6 @@ impl Asking {
         if !self.json {
             display::answer(&answer, Some(client), self.all)?;
             display::saved(&answer)?;
-        }
-        let is_of_systems =
-            |it: &&ShownList| it.list.looked_for_in.iter().any(|it| it == SYSTEM_PACKAGES);
-        for ShownList { list, .. } in lists.iter().filter(is_of_systems) {
-            let others = entries(client, &list.name)
-                .and_then(|it| releases::unmentioned(client, &list.name, &it));
-            let failure =
-                |error| Some(format!("Cannot tell which releases it says nothing of: {error:#}"));
-            others.unwrap_or_else(failure).inspect(|it| eprintln!("{it}"));
         }
         Ok(ExitCode::from(ask::exit_code(&answer)))
     }
@@ -342,8 +335,13 @@ fn question(lists: &[ShownList]) -> Result<String> {
     Ok(parts.join(" || "))
 }
 
+/// For work that has gone well, but may have left out some of a file's packages.
+pub fn code_if_whole(is_whole: bool) -> ExitCode {
+    if is_whole { ExitCode::SUCCESS } else { ask::INCOMPLETE.into() }
+}
+
 /// Also prints its remarks.
-pub fn read_feed(path: &Path, wanted: &Wanted) -> Result<FeedLists> {
+pub fn read_feed(path: &Path, reader: impl Fn(&[u8]) -> Result<FeedLists>) -> Result<FeedLists> {
     let (source, mut bytes) = (path.display(), Vec::new());
     let mut read =
         |from: &mut dyn Read| from.take(MAX_FILE_BYTES as u64 + 1).read_to_end(&mut bytes);
@@ -352,7 +350,7 @@ pub fn read_feed(path: &Path, wanted: &Wanted) -> Result<FeedLists> {
         false => File::open(path).and_then(|mut file| read(&mut file)),
     }
     .with_context(|| format!("cannot read {source}"))?;
-    let read = FeedLists::read(&bytes, wanted).with_context(|| format!("in {source}"))?;
+    let read = reader(&bytes).with_context(|| format!("in {source}"))?;
     read.remarks.iter().for_each(|it| eprintln!("{}", harmless(it)));
     Ok(read)
 }

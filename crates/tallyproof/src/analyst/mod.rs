@@ -15,7 +15,6 @@ mod late;
 mod lists;
 mod monitor;
 mod relay_paths;
-mod releases;
 mod report;
 mod saved;
 mod terminal;

@@ -1,27 +1,43 @@
 //! Reads an advisory about packages: OSV records, or a table of names and versions.
+//!
+//! Each row is understood to its last character, or else it is damaged or is reported as not checked.
 
+mod columns;
+mod line;
 mod origins;
 mod osv;
 mod table;
+mod tree;
 mod versions;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, bail, ensure};
 use tallyproof_question::list::{Affected, ListKind, Origin};
 
+use self::line::Line;
 use super::{FeedList, FeedLists, Reading, json};
 use crate::start_of;
 
 /// Of those that are left out for one reason.
 const MAX_NAMED: usize = 5;
+const NO_PACKAGES: &str = "they are no packages, and `list publish` takes indicators";
 
 #[derive(Default)]
-struct Advisory {
+pub struct Advisory {
+    /// Whose a package is, where its row does not say.
+    origin: Option<Origin>,
+    skip_damaged: bool,
     entries: Vec<Affected>,
     /// What is left out, by the reason.
     unchecked: BTreeMap<String, BTreeSet<String>>,
     remarks: Vec<String>,
+    /// The names for which a row gives no version.
+    in_every_version: Vec<String>,
+    /// The fix that a row has given for each package and flaw.
+    fixes: BTreeMap<(Origin, String, String), String>,
+    /// The numbers of a table's lines that are about packages.
+    pub lines: HashSet<usize>,
 }
 
 /// Whether it is a record of a flaw, whose versions and commits are no indicators.
@@ -29,53 +45,98 @@ pub fn is_record(text: &str) -> bool {
     osv::records(text).is_ok_and(|it| !it.is_empty())
 }
 
-/// Whether it has a heading with a column of packages and one of versions.
+/// Whether it has a heading, with rows of packages under it.
 pub fn is_table(text: &str) -> bool {
-    !json::is_json(text) && table::has_heading(text)
+    !json::is_json(text) && table::has_packages(text)
 }
 
 /// The ecosystem or the release that OSV or a person would name so.
 pub fn origin_named(written: &str) -> Result<Origin> {
-    let named = origins::named(written).map(|it| it.0);
-    named.context("give Maven, npm, PyPI, Go, or a release such as Debian:12")
-}
-
-/// It fails if an entry is damaged, unless told to skip those.
-pub fn read(text: &str, skip_damaged: bool) -> Result<FeedLists> {
-    let (mut advisory, records) = (Advisory::default(), osv::records(text)?);
-    if records.is_empty() {
-        table::read(text, skip_damaged, &mut advisory)?;
+    match &origins::named(written)[..] {
+        [(origin, _)] => Ok(origin.clone()),
+        _ => bail!("give Maven, npm, PyPI, Go, or a release such as Debian:12"),
     }
-    records.into_iter().try_for_each(|it| osv::read(it, skip_damaged, &mut advisory))?;
-    let Advisory { entries, unchecked, mut remarks } = advisory;
-    let mut left_out = Vec::new();
-    for (why, all) in unchecked {
-        let named = Vec::from_iter(all.iter().take(MAX_NAMED).map(String::as_str)).join(", ");
-        let more = all.len().checked_sub(MAX_NAMED).filter(|it| *it > 0);
-        let more = more.map(|it| format!(" and {it} more")).unwrap_or_default();
-        remarks.push(format!("Not checked, since {why}: {named}{more}."));
-        left_out.extend(all.into_iter().filter(|_| why != osv::WITHDRAWN));
-    }
-    ensure!(
-        !entries.is_empty(),
-        "it has no package that hosts can look for. {}",
-        remarks.join(" ")
-    );
-    let entries = super::each_once(entries.iter().map(Affected::to_string).collect());
-    let lists = vec![FeedList { kind: ListKind::Packages, entries }];
-    Ok(FeedLists {
-        lists,
-        remarks,
-        reading: Reading::default(),
-        left_out,
-        is_like_a_message: false,
-    })
 }
 
 impl Advisory {
+    /// It fails if an entry is damaged, unless told to skip those.
+    pub fn read(text: &str, origin: Option<Origin>, skip_damaged: bool) -> Result<Self> {
+        let mut advisory = Self { origin, skip_damaged, ..Self::default() };
+        let records = osv::records(text)?;
+        let records = if records.is_empty() { Vec::from_iter(osv::idle(text)) } else { records };
+        if !records.is_empty() {
+            records.into_iter().try_for_each(|it| osv::read(it, &mut advisory))?;
+        } else if json::is_json(text) {
+            tree::read(text, &mut advisory)?;
+        } else {
+            table::read(text, &mut advisory)?;
+        }
+        ensure!(
+            !advisory.entries.is_empty() || !advisory.unchecked.is_empty(),
+            "it has no package that hosts can look for"
+        );
+        Ok(advisory)
+    }
+
+    /// For when another reader takes the table's indicators.
+    pub fn beside_indicators(mut self) -> Self {
+        self.unchecked.remove(NO_PACKAGES);
+        self
+    }
+
+    /// There is none if all that it has is left out.
+    pub fn into_lists(self) -> FeedLists {
+        let Self { entries, unchecked, mut remarks, in_every_version, .. } = self;
+        if let Some(first) = in_every_version.first() {
+            let (count, first) = (in_every_version.len(), start_of(first));
+            remarks.push(format!(
+                "Every version matches where none is given: {count} in all, such as {first}."
+            ));
+        }
+        let mut left_out = Vec::new();
+        for (why, all) in unchecked {
+            let named = Vec::from_iter(all.iter().take(MAX_NAMED).map(String::as_str)).join(", ");
+            let more = all.len().checked_sub(MAX_NAMED).filter(|it| *it > 0);
+            let more = more.map(|it| format!(" and {it} more")).unwrap_or_default();
+            remarks.push(format!("Not checked, since {why}: {named}{more}."));
+            left_out.extend(all.into_iter().filter(|_| why != osv::WITHDRAWN));
+        }
+        let entries = entries.iter().map(Affected::to_string).collect();
+        FeedLists {
+            lists: Vec::from_iter(FeedList::of(ListKind::Packages, entries)),
+            remarks,
+            reading: Reading::default(),
+            lacks_packages: !left_out.is_empty(),
+            left_out,
+            is_like_a_message: false,
+        }
+    }
+
+    fn take_line(&mut self, number: usize, line: Result<Line>) -> Result<()> {
+        self.lines.extend((!line.as_ref().is_ok_and(|it| it.is_no_package)).then_some(number));
+        self.take(&format!("line {number}"), line)
+    }
+
+    fn take(&mut self, place: &str, line: Result<Line>) -> Result<()> {
+        let added = line.and_then(|line| {
+            if line.is_no_package {
+                self.leave_out(NO_PACKAGES, &line.name);
+                return Ok(());
+            }
+            let (name, count) =
+                (line.versions.is_empty().then(|| line.name.clone()), self.entries.len());
+            line.add_to(self)?;
+            self.in_every_version.extend(name.filter(|_| self.entries.len() > count));
+            Ok(())
+        });
+        self.settle(added, place)
+    }
+
     fn add(&mut self, entry: Affected) -> Result<()> {
         let text = entry.to_string();
-        let usual = Affected::parse(&text).filter(|it| it.bounds.len() == entry.bounds.len());
+        let is_whole =
+            |it: &Affected| it.bounds.len() == entry.bounds.len() && it.origin.could_name(&it.name);
+        let usual = Affected::parse(&text).filter(is_whole);
         ensure!(usual.is_some(), "{:?} is not a package and its versions", start_of(&text));
         self.entries.extend(usual);
         Ok(())
@@ -90,11 +151,11 @@ impl Advisory {
     }
 
     /// `place` says where in the file the entry is.
-    fn settle(&mut self, read: Result<()>, place: &str, skip_damaged: bool) -> Result<()> {
+    fn settle(&mut self, read: Result<()>, place: &str) -> Result<()> {
         let Err(error) = read else { return Ok(()) };
         ensure!(
-            skip_damaged,
-            "{place}: {error}: mend it, or skip damaged entries (`--skip-damaged`)"
+            self.skip_damaged,
+            "{place}: {error:#}: mend it, or skip damaged entries (`--skip-damaged`)"
         );
         self.leave_out("they are damaged", place);
         Ok(())

@@ -10,7 +10,7 @@ use tallyproof_question::list::{Affected, Bound};
 use tallyproof_question::{Scheme, compare_versions};
 
 use super::super::json;
-use super::{Advisory, origins};
+use super::{Advisory, origins, versions};
 
 pub const WITHDRAWN: &str = "they are withdrawn";
 const HAS_INDICATORS: &str = "It also has indicators. Publish those under another name, from its \
@@ -22,6 +22,9 @@ pub struct Record {
     #[serde(default)]
     id: String,
     withdrawn: Option<IgnoredAny>,
+    modified: Option<IgnoredAny>,
+    /// A reply of OSV's API has this if there are more records.
+    next_page_token: Option<IgnoredAny>,
     affected: Option<Vec<Item>>,
     /// The records in a reply of OSV's API.
     vulns: Option<Vec<Self>>,
@@ -79,15 +82,31 @@ pub fn records(text: &str) -> Result<Vec<Record>> {
             }
         }
     }
-    let inner =
-        Vec::from_iter(all.iter_mut().filter_map(|it: &mut Record| it.vulns.take()).flatten());
-    all.retain(|it| !it.id.is_empty() || it.affected.is_some());
+    let replies = all.iter_mut().filter_map(|it: &mut Record| it.vulns.as_mut());
+    let inner = Vec::from_iter(replies.flat_map(std::mem::take));
     all.extend(inner);
     Ok(if all.iter().any(|it| it.affected.is_some()) { all } else { Vec::new() })
 }
 
-pub fn read(record: Record, skip_damaged: bool, advisory: &mut Advisory) -> Result<()> {
-    let (id, items) = (record.id, record.affected.unwrap_or_default());
+/// The file's one record, if that says nothing of what is affected.
+pub fn idle(text: &str) -> Option<Record> {
+    let record: Record = match json::is_json(text) {
+        true => serde_json::from_str(text).ok()?,
+        false => text.contains("modified:").then(|| serde_norway::from_str(text).ok())??,
+    };
+    let has_packages = ["\"package", "\"version"].iter().any(|it| text.contains(it));
+    (!record.id.is_empty() && record.modified.is_some() && !has_packages).then_some(record)
+}
+
+pub fn read(record: Record, advisory: &mut Advisory) -> Result<()> {
+    if record.next_page_token.is_some() {
+        advisory.leave_out("the reply has more pages", "next_page_token");
+    }
+    if record.vulns.is_some() && record.affected.is_none() {
+        return Ok(());
+    }
+    let id = if record.id.is_empty() { "one with no `id`".into() } else { record.id };
+    let items = record.affected.unwrap_or_default();
     if record.withdrawn.is_some() {
         advisory.leave_out(WITHDRAWN, &id);
         return Ok(());
@@ -101,18 +120,25 @@ pub fn read(record: Record, skip_damaged: bool, advisory: &mut Advisory) -> Resu
     }
     for item in items {
         let read = read_item(item, advisory);
-        advisory.settle(read, &id, skip_damaged)?;
+        advisory.settle(read, &id)?;
     }
     Ok(())
 }
 
 fn read_item(Item { package, ranges, versions }: Item, advisory: &mut Advisory) -> Result<()> {
     let Some(Package { ecosystem, name }) = package else { return Ok(()) };
-    let Some((origin, scheme)) = origins::named(&ecosystem) else {
+    let [(ref origin, scheme)] = origins::named(&ecosystem)[..] else {
         advisory.leave_out_ecosystem(&ecosystem, &name);
         return Ok(());
     };
-    let entry = |bounds| Affected { origin: origin.clone(), name: name.clone(), bounds };
+    if name == "*" {
+        advisory.leave_out("they are about every package of a release", &ecosystem);
+        return Ok(());
+    }
+    let entry = |bounds: Vec<_>| {
+        let bounds = bounds.into_iter().map(|it| as_one_release(it, scheme)).collect();
+        Affected { origin: origin.clone(), name: name.clone(), bounds }
+    };
     let mut entries = Vec::new();
     for range in ranges.into_iter().flatten().filter(|it| it.kind != "GIT") {
         entries.extend(spans(range.events, scheme)?.into_iter().map(entry));
@@ -125,6 +151,14 @@ fn read_item(Item { package, ranges, versions }: Item, advisory: &mut Advisory) 
         advisory.leave_out("they give commits or nothing in place of versions", &name);
     }
     entries.into_iter().try_for_each(|it| advisory.add(it))
+}
+
+/// A record's `1.4` is one release. In an entry it could be a series too, so it is written `1.4.0`.
+fn as_one_release((bound, version): (Bound, String), scheme: Scheme) -> (Bound, String) {
+    let matters =
+        matches!(scheme, Scheme::Library(_)) && matches!(bound, Bound::UpTo | Bound::Exactly);
+    let count = versions::numbers(&version).filter(|_| matters).map_or(3, |it| it.len());
+    (bound, version + &".0".repeat(3_usize.saturating_sub(count)))
 }
 
 /// The spans of versions between a range's events, which may come in any order.
@@ -149,12 +183,18 @@ fn spans(events: Vec<Event>, scheme: Scheme) -> Result<Vec<Vec<(Bound, String)>>
         );
     }
     ensure!(sorted.iter().any(|it| it.0 == Bound::From), "a range has no `introduced`");
-    let (mut spans, mut open) = (Vec::new(), None);
+    let (mut spans, mut open, mut spare_fix) = (Vec::new(), None, None::<String>);
     for event in sorted {
         if event.0 == Bound::From {
-            open.get_or_insert(Vec::from_iter(Some(event).filter(|it| !is_first(it))));
+            // A flaw that is fixed where it is introduced is in no version.
+            let order = spare_fix.take().and_then(|it| compare_versions(scheme, &it, &event.1));
+            if order != Some(Ordering::Equal) {
+                open.get_or_insert(Vec::from_iter(Some(event).filter(|it| !is_first(it))));
+            }
         } else if let Some(start) = open.take() {
             spans.push([start, vec![event]].concat());
+        } else {
+            spare_fix = Some(event.1);
         }
     }
     spans.extend(open);

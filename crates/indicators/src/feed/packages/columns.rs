@@ -1,0 +1,99 @@
+//! What each heading of a table of packages, or each key of a row in JSON, says of its cells.
+
+use std::sync::LazyLock;
+
+use regex::Regex;
+
+use crate::regex;
+
+/// A heading of just these words is over the versions that are affected. Any other word, such as
+/// `last` or `required`, may change what its cells mean.
+static PLAIN_WORDS: LazyLock<Regex> = LazyLock::new(|| {
+    regex(
+        "^(?:version|range|number|list|of|s|affected|impacted|vulnerable|malicious|compromised|\
+         infected|backdoored|trojanized|bad|known|confirmed|reported|installed|package|library|\
+         module|artifact|component|dependency|npm|pypi|[^a-z])*$",
+    )
+});
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Column {
+    Name,
+    /// In a table of indicators, some of whose rows may be packages.
+    Indicator,
+    /// Maven's group, or npm's scope.
+    Namespace,
+    /// That too, or what a dependency is needed for.
+    Scope,
+    Versions,
+    /// These two count only where no column gives the versions that are affected.
+    Introduced,
+    Fixed,
+    /// Versions of some other kind, such as the last that is affected.
+    Unclear,
+    Ecosystem,
+    Release,
+    Unnamed,
+    Other,
+}
+
+impl Column {
+    pub fn under(heading: &str) -> Self {
+        let heading = heading.to_lowercase();
+        let has = |all: &[&str]| all.iter().any(|it| heading.contains(it));
+        let word = heading.trim_matches(|it: char| !it.is_alphabetic());
+        if heading.trim().is_empty() {
+            Self::Unnamed
+        } else if heading.split_whitespace().count() > 4
+            || has(&["unaffected", "not ", "date", "time", "count"])
+        {
+            Self::Other
+        } else if has(&["fixed", "patched", "fix "]) && !has(&["unfixed", "unpatched"]) {
+            Self::Fixed
+        } else if has(&["safe", "latest", "clean", "good"]) {
+            Self::Other
+        } else if ["introduced", "introduced in", "introduced version"].contains(&word) {
+            Self::Introduced
+        } else if has(&["version", "range"]) || ["affected", "vulnerable"].contains(&word) {
+            if PLAIN_WORDS.is_match(&heading) { Self::Versions } else { Self::Unclear }
+        } else if has(&["ecosystem", "registry", "manager", "type", "distro", "distribution"]) {
+            Self::Ecosystem
+        } else if word == "release" {
+            Self::Release
+        } else if has(&["scope"]) {
+            Self::Scope
+        } else if has(&["namespace", "group"]) {
+            Self::Namespace
+        } else if word == "name"
+            || has(&["package", "librar", "module", "artifact", "component", "dependenc", "purl"])
+                && !word.ends_with(" url")
+                && !word.ends_with("_url")
+        {
+            Self::Name
+        } else if ["indicator", "ioc", "value"].iter().any(|it| word.ends_with(it)) {
+            Self::Indicator
+        } else {
+            Self::Other
+        }
+    }
+
+    /// `None` unless these are the headings of a table that can have packages.
+    pub fn all_under(headings: &[impl AsRef<str>]) -> Option<Vec<Self>> {
+        let all = Vec::from_iter(headings.iter().map(|it| Self::under(it.as_ref())));
+        let has_digits = headings
+            .iter()
+            .any(|it| it.as_ref().trim().starts_with(|it: char| it.is_ascii_digit()));
+        let is_of_packages = all.contains(&Self::Name) && all.iter().any(|it| it.has_versions());
+        ((is_of_packages || Self::are_of_indicators(&all)) && !has_digits).then_some(all)
+    }
+
+    pub fn are_of_indicators(all: &[Self]) -> bool {
+        all.contains(&Self::Indicator)
+            && all.contains(&Self::Ecosystem)
+            && !all.contains(&Self::Name)
+    }
+
+    pub fn has_versions(self) -> bool {
+        matches!(self, Self::Versions | Self::Introduced | Self::Fixed | Self::Unclear)
+    }
+}
