@@ -13,6 +13,18 @@ Six kinds of [false no](bugs/r4-advisories-read-in-part.md) came from readers th
 
 The last choice has a price. Red Hat names `openssh-server` where Debian names its source, `openssh`, so a patched Debian host would fail a list with both records. Facts do not say which source a package is from. So another vendor's name raises no doubt if the host's own release has an entry for the part before a hyphen. Names that differ otherwise, such as `liblzma5` and `xz-utils`, still fail.
 
+## Checks and cost
+
+91 variants of a CSV table, a JSON table and a file of lines, as people and spreadsheets save them, gave no silent misreading. 32 were refused or reported with the cause.
+
+These are seconds of CPU for `list publish --dry-run`, in one run on a busy machine. The old program is a release build and the new one a development build, so they show only that the time grows with the file. How much of the difference is the change's was not measured.
+
+| Rows | 20,000, old | new | 200,000, old | new |
+|---|--:|--:|--:|--:|
+| Typed indicators | 0.36 | 0.65 | 3.0 | 5.5 |
+| Labelled addresses | 0.22 | 0.40 | 1.7 | 2.7 |
+| Packages | 0.57 | 1.6 | 5.7 | over 11, where it may have been stopped |
+
 ## Left as it is
 
 - A list does not say which flaw an entry is for. One flaw's entry for a release hides that another flaw's record, about the same package, left that release out.
