@@ -15,7 +15,7 @@ use crate::leader::COPIES;
 use crate::node::Node;
 use crate::peers::{Reply, Request};
 use crate::record::Packed;
-use crate::retention::oldest_kept_ms;
+use crate::retention::{expiry_clock_ms, oldest_kept_ms};
 use crate::store::Held;
 use crate::{NodeId, Unavailable, kept_rows};
 
@@ -82,7 +82,7 @@ async fn search_at(
 
 /// False if it has expired, and that disk has yet to learn so.
 async fn bring_back(node: &Node, held: Held, deadline: Instant) -> Result<bool, Unavailable> {
-    let (Held { packed, serial }, now_ms) = (held, node.clocks.median_ms(node.config.unix_ms()));
+    let (Held { packed, serial }, now_ms) = (held, expiry_clock_ms(node).unwrap_or(0));
     let (id, asked_at_ms) = (packed.label.summary.id.clone(), packed.label.summary.asked_at_ms);
     node.sync(deadline).await?;
     let wanted = id.clone();

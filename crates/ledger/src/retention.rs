@@ -30,6 +30,13 @@ pub fn expiry_clock_ms(node: &Node) -> Option<u64> {
         .filter(|_| node.is_caught_up() && !node.config.holds_answers.load(SeqCst))
 }
 
+/// `None` while nothing may expire.
+pub fn expired_before_ms(node: &Node) -> Option<u64> {
+    // In this order, since the hold ends only once the period is right.
+    let now_ms = expiry_clock_ms(node)?;
+    Some(node.peek(retention_ms).ok()?.map_or(0, |period_ms| now_ms.saturating_sub(period_ms)))
+}
+
 impl Ledger {
     /// Local. Whether a majority of all the queriers' clocks have passed this Unix time.
     pub fn has_passed(&self, unix_ms: u64) -> bool {
@@ -38,9 +45,6 @@ impl Ledger {
 
     /// Local. What is dated before this Unix time may be deleted now, as answers of that time are.
     pub fn expired_before_ms(&self) -> u64 {
-        // In this order, since the hold ends only once the period is right.
-        let now_ms = expiry_clock_ms(&self.node);
-        let period_ms = self.node.peek(retention_ms).ok().flatten();
-        now_ms.zip(period_ms).map_or(0, |(now_ms, period_ms)| now_ms.saturating_sub(period_ms))
+        expired_before_ms(&self.node).unwrap_or(0)
     }
 }

@@ -6,9 +6,11 @@
 //! Where a change may be missing, an operator must accept that. The answers then come back, and
 //! `later_changes.rs` sees to the other changes.
 
+use std::collections::HashMap;
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 use std::{fs, io};
 
@@ -23,7 +25,7 @@ use crate::later_changes::{LEFT, NOTE};
 use crate::node::Node;
 use crate::peers::fetch_copy;
 use crate::recovery::ask_everyone;
-use crate::retention::retention_ms;
+use crate::retention::{expired_before_ms, retention_ms};
 use crate::store::{Head, OldLog, Remains, Ruins, Serial, Store, strays};
 use crate::{NodeId, Summary, damaged, format, kept_rows, later_changes};
 
@@ -107,8 +109,13 @@ async fn copy_a_state(
     copied
 }
 
+/// The kept stores that have answers which are older than the retention period, while that may still be
+/// wrong. Each has its stamp and the period, as they were when it was read.
+type PutOff = HashMap<PathBuf, (String, Option<u64>)>;
+
 /// Makes the changes and saves the answers that only a kept store has.
 pub async fn save_strays(node: &Node) -> Infallible {
+    let mut put_off = PutOff::new();
     loop {
         while let Err(error) = later_changes::repeat(node).await {
             tracing::warn!(%error, "cannot repeat the changes in a damaged store yet");
@@ -116,7 +123,7 @@ pub async fn save_strays(node: &Node) -> Infallible {
         }
         let dir = node.config.data_dir.clone();
         for kept in spawn_blocking(move || damaged::kept_in(&dir)).await.unwrap_or_default() {
-            if let Err(error) = read_if_changed(node, &kept).await {
+            if let Err(error) = read_if_changed(node, &kept, &mut put_off).await {
                 tracing::warn!(%error, "cannot save the answers in {} yet", kept.display());
             }
         }
@@ -125,7 +132,7 @@ pub async fn save_strays(node: &Node) -> Infallible {
 }
 
 /// An operator may still be copying a store in, or may move one into a directory that was read.
-async fn read_if_changed(node: &Node, kept: &Path) -> io::Result<()> {
+async fn read_if_changed(node: &Node, kept: &Path, put_off: &mut PutOff) -> io::Result<()> {
     let (path, done) = (kept.to_path_buf(), kept.join(SAVED));
     let unread = spawn_blocking(move || {
         let (stamp, done) = (stamp_of(&path)?.to_string(), path.join(SAVED));
@@ -134,11 +141,27 @@ async fn read_if_changed(node: &Node, kept: &Path) -> io::Result<()> {
         io::Result::Ok((!is_read).then_some(stamp))
     });
     let Some(stamp) = unread.await?? else { return Ok(()) };
-    let mut answers = 0;
+    let expired_before_ms = expired_before_ms(node);
+    let period_ms = node.peek(retention_ms).map_err(io::Error::other)?;
+    let reading = (stamp.clone(), period_ms);
+    if expired_before_ms.is_none() && put_off.get(kept) == Some(&reading) {
+        return Ok(());
+    }
+    // An answer that is saved again is deleted only after all the others, so an old one waits.
+    let now_ms = node.clocks.median_ms(node.config.unix_ms());
+    let oldest_ms = expired_before_ms.or(period_ms.map(|it| now_ms.saturating_sub(it)));
+    let (mut answers, mut has_older) = (0, false);
     for store in damaged::stores_in(kept) {
         let path = store.clone();
         spawn_blocking(move || format::check_store(&path)).await??;
-        answers += save_strays_in(node, store).await?;
+        let (saved, has_more) = save_strays_in(node, store, oldest_ms.unwrap_or(0)).await?;
+        (answers, has_older) = (answers + saved, has_older || has_more);
+    }
+    if has_older && expired_before_ms.is_none() {
+        let place = kept.display();
+        tracing::info!(answers, "older answers in {place} wait until the retention period is sure");
+        put_off.insert(kept.into(), reading);
+        return Ok(());
     }
     tracing::info!(answers, "saved the answers that only {} had", kept.display());
     spawn_blocking(move || fs::write(done, stamp)).await?
@@ -159,31 +182,31 @@ fn stamp_of(path: &Path) -> io::Result<u128> {
     stamp().or_else(|it| if it.kind() == io::ErrorKind::PermissionDenied { Err(it) } else { Ok(0) })
 }
 
-async fn save_strays_in(node: &Node, path: PathBuf) -> io::Result<u64> {
+/// Returns how many it saved, and whether it passed over any only for being asked before `oldest_ms`.
+async fn save_strays_in(node: &Node, path: PathBuf, oldest_ms: u64) -> io::Result<(u64, bool)> {
     let store = node.store().map_err(io::Error::other)?;
-    let retention_ms = store.run(|store| retention_ms(&store.view()?)).await?;
-    let now_ms = node.clocks.median_ms(node.config.unix_ms());
-    let oldest_ms = retention_ms.map_or(0, |it| now_ms.saturating_sub(it));
     // The search must not keep the store from closing.
     let live = Arc::downgrade(&store);
     drop(store);
     let (sender, mut found) = tokio::sync::mpsc::channel(1);
     let kept = path.clone();
     let search = spawn_blocking(move || {
+        let has_older = AtomicBool::new(false);
         let is_missing = |summary: &Summary, serial: Option<Serial>| {
             let store = live.upgrade().ok_or_else(|| io::Error::other("the store has closed"))?;
             let view = store.view()?;
             // Another history may have used an expired serial for a newer answer.
             let (first, at) = (view.head.serials.start, summary.asked_at_ms);
-            let has_expired = at < oldest_ms
-                || (serial.is_some_and(|serial| serial < first)
-                    && Some(at) <= view.head.expired_to_ms.0);
+            let has_expired = serial.is_some_and(|serial| serial < first)
+                && Some(at) <= view.head.expired_to_ms.0;
             let is_whole =
                 view.has_answer(&summary.id)? && !kept_rows::is_wanted(&view, &summary.id)?;
-            Ok(!has_expired && !is_whole)
+            let is_lacking = !has_expired && !is_whole;
+            has_older.fetch_or(is_lacking && at < oldest_ms, Relaxed);
+            Ok(is_lacking && at >= oldest_ms)
         };
         strays(&path, is_missing, |stray| sender.blocking_send(stray).map_err(io::Error::other))?;
-        io::Result::Ok(())
+        io::Result::Ok(has_older.into_inner())
     });
     let (mut answers, mut set) = (0, None);
     while let Some((packed, may_be_confirmed)) = found.recv().await {
@@ -197,9 +220,9 @@ async fn save_strays_in(node: &Node, path: PathBuf) -> io::Result<u64> {
         save_again(node, packed, may_be_confirmed, deadline).await.map_err(io::Error::other)?;
         answers += 1;
     }
-    search.await??;
+    let has_older = search.await??;
     if answers == 0 && kept.join(MADE).exists() {
         kept_rows::save(node, kept).await?;
     }
-    Ok(answers)
+    Ok((answers, has_older))
 }

@@ -145,6 +145,27 @@ async fn a_kept_store_brings_back_nothing_that_retention_has_deleted() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_kept_store_is_not_judged_by_a_retention_period_that_may_be_a_backups() {
+    let ((_other, store), cluster) = tokio::join!(store_with(0..3), Cluster::new(3));
+    (1..=3).for_each(|id| cluster.at(id).hold_answers(true));
+    cluster.operator().set_retention(Some(Duration::from_secs(3600))).await.unwrap();
+    cluster.at(1).sync(long_deadline()).await.unwrap();
+    let kept = cluster.data_dir(1).join("kept-1");
+    fs::rename(store, &kept).unwrap();
+    // Each round reads every store, so the second of these is read after a whole round.
+    for later in ["kept-2", "kept-3"].map(|it| cluster.data_dir(1).join(it)) {
+        fs::create_dir(&later).unwrap();
+        await_reading(&later).await;
+    }
+    assert!(!kept.join("answers-are-saved").exists(), "it passes for safe to delete");
+    assert_eq!(cluster.at(1).status().answers, 0, "they may have expired");
+
+    cluster.operator().set_retention(None).await.unwrap();
+    await_reading(&kept).await;
+    cluster.assert_all_hold(0..3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_kept_store_is_read_again_once_more_has_been_put_into_it() {
     let ((_other, store), cluster) = tokio::join!(store_with(0..3), Cluster::new(3));
     let kept = cluster.data_dir(1).join("kept-1");
