@@ -30,10 +30,10 @@ use tokio::time::sleep;
 use super::asking::{Asking, Work};
 use super::batches::after_batches;
 use super::following::follow;
-use super::report::{self, FleetNow};
+use super::report::FleetNow;
 use super::shelf::{Loaded, Shelf};
 use super::stored::{self, Definition, now_s};
-use super::webhook;
+use super::{webhook, wound_back};
 
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 const REVIEWS_APART: Duration = Duration::from_millis(50);
@@ -275,6 +275,9 @@ impl Lead {
     /// Saves what a hunt that has just closed is to say from now on.
     async fn finish(&self, hunt: &Definition) -> Result<(), Refusal> {
         let ledger = &self.shelf.ledger;
+        if !wound_back::are_restores_known(ledger)? {
+            return Ok(());
+        }
         // Until then the last batch may be held back.
         ledger.await_saved(hunt.revision.unwrap_or_default(), ledger_deadline()).await?;
         let loaded = self.shelf.load(hunt).await?;
@@ -289,7 +292,7 @@ impl Lead {
         };
         let (counts, batches, reasons) = loaded.read(read).await;
         let change = after_batches(ledger, Change::new(), hunt.id(), batches)?;
-        let change = change.put(tables::HUNT_HOSTS, &report::reasons_key(hunt), reasons);
+        let change = change.put(tables::HUNT_HOSTS, &stored::reasons_key(hunt), reasons);
         let change = Definition { final_counts: Some(counts), ..hunt.clone() }.write(change);
         Ok(ledger.change(change, ledger_deadline()).await.map(drop)?)
     }
@@ -312,7 +315,7 @@ impl Lead {
         let has_expired = |it: &Closing| it.at.as_second() < expired_before_s;
         for hunt in all.iter().filter(|it| it.closed.as_ref().is_some_and(has_expired)) {
             let change = Change::new().expect(tables::HUNTS, &hunt.name, hunt.revision);
-            let change = change.delete(tables::HUNT_HOSTS, &report::reasons_key(hunt));
+            let change = change.delete(tables::HUNT_HOSTS, &stored::reasons_key(hunt));
             let change = change.delete(tables::HUNTS, &hunt.name).put(
                 tables::EXPIRED_HUNTS,
                 &hunt.id().to_string(),

@@ -16,3 +16,4 @@ pub mod shelf;
 pub mod start;
 pub mod stored;
 pub mod webhook;
+mod wound_back;

@@ -17,6 +17,7 @@ use tallyproof_tables as tables;
 use utoipa::ToSchema;
 
 use super::stored::{Definition, time};
+use super::wound_back;
 
 const HOSTS_PER_EVENT: usize = 1000;
 
@@ -111,6 +112,7 @@ pub fn log(
     {
         return Ok(change);
     }
+    let change = wound_back::note_matches(change, (hunt, registry), batch, earlier);
     let event = |at| HuntEvent::new(hunt, registry, (batch, at), earlier + at as u64);
     let events = (0..batch.matches.len()).step_by(HOSTS_PER_EVENT).map(event);
     event_log::append_to(

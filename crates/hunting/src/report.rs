@@ -21,7 +21,8 @@ use tallyproof_sketch::values::{HOSTS_PER_VALUE, HostValue, Page, Paging, ValueC
 use tallyproof_tables as tables;
 
 use super::shelf::{Loaded, Shelf};
-use super::stored::{Definition, Told, now_s, time};
+use super::stored::{Definition, Told, now_s, reasons_key, time};
+use super::wound_back;
 
 /// A host that has been running for this long should have answered.
 const ANSWERS_WITHIN_S: i64 = 30;
@@ -92,10 +93,6 @@ pub fn reasons(
     Ok(fleet.reasons(pending, &waiting))
 }
 
-pub fn reasons_key(hunt: &Definition) -> String {
-    format!("{}/pending", hunt.id())
-}
-
 /// Hosts may join a hunt after its reader has taken the registry.
 pub fn entry(registry: &Registry, agent: AgentId) -> Result<&AgentEntry, Refusal> {
     let behind = || Refusal::unavailable("the registry is behind the hunt: try again");
@@ -127,6 +124,7 @@ pub fn describe(
     loaded: &Loaded,
     fleet: &FleetNow,
 ) -> Result<Hunt, Refusal> {
+    let is_wound_back = wound_back::is_wound_back(ledger, hunt)?;
     let (doubted, results) = (shelf.doubted(), loaded.results());
     let (summary, progress) = (summary(hunt, results.counts()), progress(&results));
     let (lists, owing) =
@@ -139,7 +137,10 @@ pub fn describe(
     let [partial, cleared] =
         [HuntedState::Partial, HuntedState::Cleared].map(|it| hosts_in(&results, it).len());
     let (doubted, unsettled) = (doubted & &results.not_matched, results.unsettled.clone());
-    let ever_matched = results.row_count();
+    let unsure =
+        if is_wound_back { results.not_matched.len() } else { (&doubted | &unsettled).len() };
+    let (ever_matched, with_rows) =
+        (results.row_count(), is_wound_back.then(|| results.ever_matched.clone()));
     let days = days(&results, hunt.closed.as_ref().map_or(now_s(ledger), |it| it.at.as_second()));
     drop(results);
 
@@ -164,6 +165,9 @@ pub fn describe(
         tables::get(ledger, tables::HUNT_WEBHOOKS, &hunt.id().to_string())?.unwrap_or_default();
 
     let mut warnings = hunt.warnings.clone();
+    if let Some(with_rows) = with_rows {
+        warnings.push(wound_back::warning((ledger, &shelf.fleet), hunt, &with_rows)?);
+    }
     let HuntCounts { failed, .. } = summary.counts;
     if overdue > 0 {
         warnings.push(format!(
@@ -227,7 +231,7 @@ pub fn describe(
         values,
         without_value,
         partial,
-        unsure: (doubted | unsettled).len(),
+        unsure,
         cleared,
         ever_matched,
         unregistered: hunt.unregistered,

@@ -10,7 +10,7 @@ use tallyproof_published::lists;
 use tallyproof_serving::deadlines::ledger_deadline;
 use tallyproof_serving::refusal::Refusal;
 use tallyproof_sketch::ListVersion;
-use tallyproof_tables as tables;
+use tallyproof_tables::{self as tables, HUNT_FIRST_MATCHES};
 
 use super::calls_end;
 
@@ -126,6 +126,11 @@ impl Definition {
     }
 }
 
+/// Of the row that is written with its final counts.
+pub fn reasons_key(hunt: &Definition) -> String {
+    format!("{}/pending", hunt.id())
+}
+
 pub fn batch_key(hunt: HuntId, number: usize) -> String {
     format!("{hunt}/{number:010}")
 }
@@ -140,10 +145,13 @@ pub fn read_batch(ledger: &Ledger, hunt: HuntId, number: usize) -> Result<Batch,
 pub async fn clear_away(ledger: &Ledger, id: &str) -> Result<(), Refusal> {
     let scan = Scan { prefix: id.into(), limit: DELETED_AT_ONCE, ..Scan::default() };
     let change = match &ledger.scan(tables::HUNT_BATCHES, scan)?[..] {
-        [] => Change::new()
-            .delete(tables::HUNT_WEBHOOKS, id)
-            .delete(tables::HUNT_CALLS_END, id)
-            .delete(tables::EXPIRED_HUNTS, id),
+        [] => {
+            (ledger.scan(HUNT_FIRST_MATCHES, Scan { prefix: id.into(), ..Scan::default() })?.iter())
+                .fold(Change::new(), |change, row| change.delete(HUNT_FIRST_MATCHES, &row.key))
+                .delete(tables::HUNT_WEBHOOKS, id)
+                .delete(tables::HUNT_CALLS_END, id)
+                .delete(tables::EXPIRED_HUNTS, id)
+        }
         rows => rows
             .iter()
             .fold(Change::new(), |change, row| change.delete(tables::HUNT_BATCHES, &row.key)),

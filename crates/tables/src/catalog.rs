@@ -162,6 +162,8 @@ tables! {
     HUNT_HOSTS = "hunt-hosts", Lost, WithItsChange;
     /// Its answers, packed, by its ID and their number. No number is left out, and no row changes.
     HUNT_BATCHES = "hunt-batches", Lost, ByItself;
+    /// The names of its first matches, by its ID and their keys. See [`tallyproof_hunting::wound_back`].
+    HUNT_FIRST_MATCHES = "hunt-first-matches", KeptLatest("names of hosts that hunts had matched"), Dropped;
     /// The places that open hunts take. See [`super::places`].
     HUNT_PLACES = "hunt-places", Lost, WithItsChange;
     /// How far its webhook has got, by its ID.
