@@ -18,6 +18,7 @@ mod damaged;
 mod fast_election;
 mod format;
 mod history;
+mod keepers;
 mod kept_rows;
 mod kinship;
 mod later_changes;

@@ -25,7 +25,7 @@ use crate::retention::retention_ms;
 use crate::store::{Fault, Line, Machine, Place, Remains, Serial, Store, View};
 use crate::tables::Watches;
 use crate::trimming::Holds;
-use crate::{Config, NodeId, Status, Unavailable, later_changes};
+use crate::{Config, NodeId, Revision, Status, Unavailable, later_changes};
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_READS: usize = 128;
@@ -40,6 +40,7 @@ pub struct Handler {
 }
 
 pub type Listener = Arc<dyn Fn(NodeId, Bytes) + Send + Sync>;
+pub type KeptCheck = Arc<dyn Fn(Revision) -> BoxFuture<'static, bool> + Send + Sync>;
 
 pub struct Node {
     pub config: Config,
@@ -52,6 +53,8 @@ pub struct Node {
     pub dead_leader: watch::Sender<Option<Vote>>,
     pub handler: watch::Sender<Option<Handler>>,
     pub listener: watch::Sender<Option<Listener>>,
+    /// See [`crate::keepers`].
+    pub kept_check: watch::Sender<Option<KeptCheck>>,
     /// Each open call to another querier holds a clone.
     pub open_calls: Arc<()>,
     /// Each call that this querier is serving holds a receiver.
@@ -141,6 +144,7 @@ impl Node {
             dead_leader: watch::Sender::new(None),
             handler: watch::Sender::new(None),
             listener: watch::Sender::new(None),
+            kept_check: watch::Sender::new(None),
             open_calls: Arc::default(),
             clocks: Clocks::default(),
             kinship: Kinship::default(),

@@ -5,15 +5,18 @@ use std::io;
 use std::path::Path;
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::StreamExt;
+use futures_util::future::{join_all, ready};
+use futures_util::stream::FuturesUnordered;
 
 use crate::backup::BackupWriter;
-use crate::consensus::Command;
-use crate::leader::Task;
+use crate::consensus::{Command, Outcome};
+use crate::keepers::KEPT_TIMEOUT;
+use crate::leader::{Done, Task};
 use crate::peers::{Connection, PIECE_TIMEOUT, Replacement, Reply, Request, Roster, within};
 use crate::retention::{RETENTION_MS, SETTINGS};
 use crate::store::Piece;
-use crate::{BackupError, Change, NodeId, PeerTls, Status, Unavailable};
+use crate::{BackupError, Change, Changed, NodeId, PeerTls, Revision, Status, Unavailable};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -75,13 +78,24 @@ impl Operator {
     }
 
     /// Answers older than this are deleted from then on. `None` keeps them all, which is the default.
-    pub async fn set_retention(&self, period: Option<Duration>) -> Result<(), Unavailable> {
+    pub async fn set_retention(&self, period: Option<Duration>) -> Result<Revision, Unavailable> {
         let record = self.record.clone();
-        self.change(match period {
+        let change = match period {
             Some(period) => record.put(SETTINGS, RETENTION_MS, period.as_millis().to_string()),
             None => record.delete(SETTINGS, RETENTION_MS),
-        })
-        .await
+        };
+        match self.commit(change).await? {
+            Done::Written(Outcome::Changed(Changed::Done(revision))) => Ok(revision),
+            _ => Err(Unavailable::new("the period was not set")),
+        }
+    }
+
+    /// Whether any querier says that this change is kept outside the ledger, for a restore.
+    pub async fn is_kept(&self, change: Revision) -> bool {
+        let request = Request::Kept(change);
+        let ask = |address| within(KEPT_TIMEOUT, self.call(address, &request));
+        let replies = FuturesUnordered::from_iter(self.peers.values().map(String::as_str).map(ask));
+        replies.any(|it| ready(matches!(it, Ok((Reply::Noted, _))))).await
     }
 
     /// Gives a querier's number to the machine at `address`, and shuts the old machine out.
@@ -133,13 +147,17 @@ impl Operator {
 
     /// Applies a change. `Ok` does not mean that the change's expectations held.
     pub async fn change(&self, change: Change) -> Result<(), Unavailable> {
+        self.commit(change).await.map(drop)
+    }
+
+    async fn commit(&self, change: Change) -> Result<Done, Unavailable> {
         let request =
             Request::Lead { task: Task::Confirm(Command::change(change)?), pass_on: true };
         let mut failure = Unavailable::new("no querier is ready");
         // More than once, because an election may be under way.
         for _ in 0..3 {
             match within(PIECE_TIMEOUT, self.call(self.ready_querier().await?.0, &request)).await {
-                Ok((Reply::Done(_), _)) => return Ok(()),
+                Ok((Reply::Done(done), _)) => return Ok(done),
                 Ok((other, _)) => failure = Unavailable::new(other.unwanted()),
                 Err(error) => failure = Unavailable::new(error),
             }

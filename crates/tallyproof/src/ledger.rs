@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
+use tallyproof_api::restore::NOT_KEPT;
 use tallyproof_ledger::{Operator, Status};
 use tallyproof_querier::config::QuerierConfig;
 use tallyproof_querier::{OPERATOR, audited, backed_up};
@@ -99,7 +100,11 @@ impl Ledger {
                 let period = match period {
                     Some(Period(period)) => {
                         let entry = audited(OPERATOR, "ledger.retention", &kept(period));
-                        operator.recording(entry).set_retention(period).await.map(|()| period)?
+                        let operator = operator.recording(entry);
+                        if !operator.is_kept(operator.set_retention(period).await?).await {
+                            eprintln!("warning: {NOT_KEPT}");
+                        }
+                        period
                     }
                     None => operator.retention().await?,
                 };

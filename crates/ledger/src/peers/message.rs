@@ -95,6 +95,8 @@ pub enum Request {
     Tell(Bytes),
     /// The reply is `Noted`, once this querier has applied the log so far.
     Applied(Revision),
+    /// See [`crate::keepers`]. The reply is `Noted` if this change is kept.
+    Kept(Revision),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -151,6 +151,13 @@ async fn respond(
             appliers::await_here(node, change).await?;
             Reply::Noted
         }
+        Request::Kept(change) => {
+            let check = node.kept_check.borrow().clone();
+            match check {
+                Some(check) if check(change).await => Reply::Noted,
+                _ => return Err(Unavailable::new("no keeper is known to have that change")),
+            }
+        }
         Request::PeerStatus => Reply::PeerStatus(node.peer_status()?),
         Request::Status => Reply::Status(node.status()),
         Request::Lead { task, pass_on } => Reply::Done(node.lead_for_peer(task, pass_on).await?),

@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures_util::FutureExt;
 use futures_util::future::select_all;
 use tallyproof_api::restore::{Keepsake, Label};
 use tallyproof_ledger::{Ledger, Revision};
@@ -25,6 +26,8 @@ use crate::registry::Fleet;
 const LOOK_AT_LEAST_EVERY: Duration = Duration::from_millis(500);
 /// A keeper calls each querier every second.
 const OUT_OF_TOUCH_AFTER: Duration = Duration::from_secs(3);
+/// Relays are not trusted, and must not be able to hold up a revocation.
+const AWAIT_KEEPERS: Duration = Duration::from_secs(2);
 
 pub struct Keepsakes {
     ledger: Ledger,
@@ -44,6 +47,15 @@ impl Keepsakes {
         let sources = tables_in_it().chain(DATED_BY).map(|table| ledger.watch(table)).collect();
         let (own, held) = Default::default();
         let keepsakes = Arc::new(Self { ledger, own, sources, held });
+        let shared = Arc::downgrade(&keepsakes);
+        keepsakes.ledger.check_kept_with(move |revision| {
+            let keepsakes = shared.upgrade();
+            let check = async move {
+                let Some(keepsakes) = keepsakes else { return false };
+                keepsakes.is_kept_here(revision, AWAIT_KEEPERS).await
+            };
+            check.boxed()
+        });
         tasks.spawn(keepsakes.clone().follow(fleet, expired));
         keepsakes
     }
@@ -72,22 +84,27 @@ impl Keepsakes {
         self.held.send_modify(|held| _ = held.insert(keeper, (revision, Instant::now())));
     }
 
-    /// Waits until most of the keepers that are in touch have this revision on their disks.
-    pub async fn passed_on(&self, revision: Revision) {
+    /// Waits for the keepers to take every change so far. False if none is known to have done so.
+    pub async fn are_kept(&self, due: Instant) -> bool {
+        let (revision, due) = (self.revision(), due.min(Instant::now() + AWAIT_KEEPERS));
+        let left = || due.saturating_duration_since(Instant::now());
+        self.is_kept_here(revision, left()).await
+            || timeout(left(), self.ledger.is_kept_elsewhere(revision)).await == Ok(true)
+    }
+
+    /// Waits until most of the keepers that call this querier have this revision on their disks. Returns
+    /// whether any has, or the fleet has none.
+    async fn is_kept_here(&self, revision: Revision, within: Duration) -> bool {
         let is_held = |held: &HashMap<_, (Revision, Instant)>| {
             let in_touch = held.values().filter(|it| it.1.elapsed() < OUT_OF_TOUCH_AFTER);
             let lacking = in_touch.clone().filter(|it| it.0 < revision).count();
             lacking == 0 || 2 * lacking < in_touch.count()
         };
         if self.own.borrow().is_some() {
-            self.held.subscribe().wait_for(is_held).await.ok();
+            timeout(within, self.held.subscribe().wait_for(is_held)).await.ok();
         }
-    }
-
-    /// Whether the fleet has keepers, and none has said that it holds this revision.
-    pub fn all_lack(&self, revision: Revision) -> bool {
-        self.held.borrow().values().all(|it| it.0 < revision)
-            && vouched::read(&self.ledger).is_ok_and(|it| it.has_keepsakes)
+        let is_held = self.held.borrow().values().any(|it| it.0 >= revision);
+        is_held || vouched::read(&self.ledger).is_ok_and(|it| !it.has_keepsakes)
     }
 
     /// Waits until there is one that should replace the one with this label.

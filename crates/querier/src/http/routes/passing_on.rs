@@ -2,7 +2,7 @@
 //! If none does, the reply says so.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::Instant;
 
 use axum::extract::{Request, State};
 use axum::http::{HeaderValue, StatusCode};
@@ -13,10 +13,6 @@ use tallyproof_api::restore::NOT_KEPT_HEADER;
 use tallyproof_api::signed_request::SIGNATURE_HEADER;
 use tallyproof_membership::restore::handing_out::Keepsakes;
 use tallyproof_serving::deadlines::REPLY_WITHIN;
-use tokio::time::{Instant, timeout_at};
-
-/// Relays are not trusted, and must not be able to hold up a revocation.
-const WAIT_AT_MOST: Duration = Duration::from_secs(2);
 
 pub async fn await_keepers(
     State(keepsakes): State<Arc<Keepsakes>>,
@@ -29,14 +25,9 @@ pub async fn await_keepers(
     }
     let due = Instant::now() + REPLY_WITHIN;
     let mut response = next.run(request).await;
-    let (status, revision) = (response.status(), keepsakes.revision());
-    if status.is_success() && status != StatusCode::ACCEPTED {
-        timeout_at(due.min(Instant::now() + WAIT_AT_MOST), keepsakes.passed_on(revision))
-            .await
-            .ok();
-        if keepsakes.all_lack(revision) {
-            response.headers_mut().insert(NOT_KEPT_HEADER, HeaderValue::from_static("true"));
-        }
+    let status = response.status();
+    if status.is_success() && status != StatusCode::ACCEPTED && !keepsakes.are_kept(due).await {
+        response.headers_mut().insert(NOT_KEPT_HEADER, HeaderValue::from_static("true"));
     }
     response
 }
