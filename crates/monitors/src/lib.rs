@@ -25,6 +25,7 @@ pub mod outage;
 mod overlap;
 pub mod owners;
 mod places;
+pub mod redefining;
 mod rest;
 mod rewording;
 pub mod schedule;
@@ -43,9 +44,7 @@ use std::time::Instant;
 use serde::de::DeserializeOwned;
 use tallyproof_access::sensitive;
 use tallyproof_access::tokens::TokenStore;
-use tallyproof_api::monitor::{
-    DeliveryState, EventType, Excuse, Monitor, MonitorHistory, NewMonitor,
-};
+use tallyproof_api::monitor::{Excuse, Monitor, MonitorHistory, NewMonitor};
 use tallyproof_api::period;
 use tallyproof_api::refusal::RefusalCode;
 use tallyproof_api::token::{Role, Token};
@@ -60,7 +59,6 @@ use tallyproof_serving::refusal::Refusal;
 use tallyproof_tables as tables;
 use tallyproof_tables::once;
 
-use self::state::Told;
 use self::stored::{
     CHECKS, CLEARED, DEFINITIONS, Definition, EVENTS, EXCUSED, MATCHES, OUTBOX, RULED_OUT, STATES,
     Stored, WAIVED, find, missing, read, read_all, rows_of,
@@ -127,35 +125,9 @@ pub async fn set(
         let before = old.map(|old| &old.definition);
         let mut definition = Definition::new(name, &new, by, before);
         definition.follows = family::covered(&definition, before, &lists::all(ledger)?);
-        let mut change = change.put(DEFINITIONS, name, tables::encode(&definition));
+        let change = change.put(DEFINITIONS, name, tables::encode(&definition));
         let Some(old) = old else { return owners::take_place(ledger, by, &definition, change) };
-        let mut state = old.state.clone();
-        // A `firing` that is still pending goes to the new webhook anyway.
-        let is_moved = new.webhook.is_some() && definition.url() != old.definition.url();
-        let firing = old.alarm(ledger)?.filter(|it| it.payload.kind == EventType::Firing);
-        let delivery = firing.and_then(|it| it.delivery);
-        state.has_new_webhook |=
-            is_moved && delivery.is_none_or(|it| it.state != DeliveryState::Pending);
-        if is_moved && old.health_call(ledger)? != Some(DeliveryState::Pending) {
-            (state.told, state.last_health_event) = (Told::default(), None);
-        }
-        if old.definition.expression != new.expression || old.definition.since_s != new.since_s {
-            // The old question's counts would mislead, and a no to it is none to the new one. Its
-            // matches stay until they say no, or rewording would end or put off an alarm.
-            change = change.delete(CLEARED, name);
-            let before = Question::compile(&old.definition.expression);
-            if state.firing_since.is_none()
-                && before.is_ok_and(|it| rewording::are_unrelated(&it, &question))
-            {
-                change = change.delete(MATCHES, name).delete(RULED_OUT, name);
-                (state.unconfirmed_count, state.unconfirmed_hosts) = (0, Vec::new());
-            }
-            (state.last_check, change) = (None, clear(ledger, change, CHECKS, name)?);
-            (state.last_health, state.warnings) = (None, Vec::new());
-        } else if !is_moved {
-            return Ok(change);
-        }
-        Ok(change.put(STATES, name, tables::encode(&state)))
+        redefining::carry_over(ledger, change, old, &definition)
     })
     .await?;
     let stored = read(ledger, name)?.ok_or_else(|| Refusal::unavailable("try again"))?;

@@ -29,13 +29,14 @@ impl OpenAlarm {
         Ok(Self { began, revision: row.map(|it| it.revision) })
     }
 
-    /// Opens the alarm in a state that is older than the row. Which hosts matched is lost, so all are awaited.
+    /// Opens the alarm in a state that is no newer than the row. Which hosts matched is lost, so all are
+    /// awaited. Whether the webhook ever accepted its `firing` is lost too, so that is owed.
     pub fn reopen(&self, monitor_id: &str, state: &mut State, state_revision: Option<Revision>) {
         let began = self.began.as_ref().filter(|it| it.monitor_id == monitor_id);
-        let Some(began) = began.filter(|_| self.revision > state_revision) else { return };
+        let Some(began) = began.filter(|_| self.revision >= state_revision) else { return };
         if state.firing_since != Some(began.at) {
             (state.firing_since, state.clearing_since) = (Some(began.at), None);
-            (state.was_restored, state.is_from_backup, state.has_new_webhook) = (true, true, false);
+            (state.was_restored, state.is_from_backup, state.has_new_webhook) = (true, true, true);
         }
     }
 

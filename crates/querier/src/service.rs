@@ -141,7 +141,11 @@ async fn serve<L: Link>(
     let fleet = Arc::new(Fleet::new(ledger.clone(), keys, registry, config.registry_file.clone()));
     let core = Core { tasks, config, ledger, fleet, overlay, metrics: Arc::default() };
 
-    let recovery = Arc::new(Recovery { ledger: core.ledger(), fleet: core.fleet() });
+    let recovery = Arc::new(Recovery {
+        ledger: core.ledger(),
+        fleet: core.fleet(),
+        redefine_monitor: tallyproof_monitors::redefining::in_a_restore,
+    });
     let roll_call = RollCall::start(tasks, core.ledger(), core.fleet());
     let (edits, rotator) = core.start_registry();
     tasks.spawn(recovery.clone().run(rotator.clone()));

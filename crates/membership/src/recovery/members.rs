@@ -4,17 +4,17 @@ use std::collections::{HashMap, HashSet};
 
 use tallyproof_ledger::{Change, Ledger};
 use tallyproof_registry::{
-    AgentEntry, AgentId, Edit, PublicKey, Registry, RelayId, Settings, StoreId,
+    AgentEntry, AgentId, Edit, PublicKey, QuerierId, Registry, RelayId, Settings, StoreId,
 };
 use tallyproof_serving::refusal::Refusal;
 use tallyproof_tables::{self as tables, BARS, OPERATOR, PENDING};
 
-use super::done_since::DoneSince;
-use crate::bars::{Barred, last_restore};
+use crate::bars::Barred;
 use crate::edits::{Grant, HOST_REMOVAL, Pending, Queued, RELAY_REMOVAL, pending_key};
 use crate::hardware;
 use crate::registry::Fleet;
 use crate::relay_paths::{ZONE_CHANGE, zone_change};
+use crate::restore::done_since::DoneSince;
 use crate::restore::keepsake::{Contents, KeptHost, Layout, MovedStore};
 use crate::restore::placed::Placed;
 use crate::turned_away::Applicant;
@@ -233,7 +233,7 @@ impl Members<'_> {
     /// The edits for what people had chosen, and have not chosen again since the restore.
     pub fn choices(&self) -> Result<Vec<Queued>, Refusal> {
         let Some(layout) = &self.kept.layout else { return Ok(Vec::new()) };
-        let done = DoneSince::read(self.ledger, last_restore(self.ledger)?.unwrap_or(0))?;
+        let done = DoneSince::the_restore(self.ledger)?;
         let moved = layout.moved_stores.iter().filter(|it| !done.changed("store.move", &it.store));
         let mut edits =
             Vec::from_iter(moved.flat_map(|it| [self.moving(it), self.shunning(it)]).flatten());
@@ -253,6 +253,15 @@ impl Members<'_> {
             {
                 let subject = zone_change(&relay.name, zone.as_deref());
                 edits.push(queued(Edit::SetZone(id, zone), ZONE_CHANGE, subject));
+            }
+        }
+        for (id, querier) in (0..).map(QuerierId).zip(&self.registry.queriers) {
+            if let Some(&address) = layout.queriers.get(&querier.name)
+                && address != querier.address
+                && !done.changed("querier.move", &querier.name)
+            {
+                let subject = format!("{} to {address}", querier.name);
+                edits.push(queued(Edit::MoveQuerier(id, address), "querier.move", subject));
             }
         }
         let settings = with_later_choices(layout.settings, self.registry.settings, &done);
@@ -304,7 +313,10 @@ impl Members<'_> {
             (place.unwrap_or(usize::MAX), shunned.contains(name(id)))
         });
         chosen.truncate(relays.len());
-        let subject = format!("{store} to {}", relays.join(", "));
+        let names = Vec::from_iter(chosen.iter().map(|it| name(it).as_str()));
+        let mut subject = format!("{store} to {}", names.join(", "));
+        let placeless = relays.iter().filter(|it| !names.contains(&it.as_str()));
+        subject.extend(placeless.map(|it| format!("; not to {it}, which has no place")));
         Some(queued(Edit::MoveStore(id, chosen), "store.move", subject))
     }
 }

@@ -1,6 +1,5 @@
 //! Makes again what the relays' keepsakes show that the ledger lacks, and ends the mark.
 
-mod done_since;
 mod logging;
 mod members;
 pub mod renewal;
@@ -23,6 +22,7 @@ use tallyproof_tables::{
 
 use self::members::Members;
 use self::rows::Merge;
+pub use self::rows::Redefine;
 use crate::bars::last_restore;
 use crate::edits::{HOST_REMOVAL, Pending, RELAY_REMOVAL, pending_key};
 use crate::registry::{Fleet, Numbered};
@@ -48,6 +48,7 @@ const FINISH: &str = "restore.finish";
 pub struct Recovery {
     pub ledger: Ledger,
     pub fleet: Arc<Fleet>,
+    pub redefine_monitor: Redefine,
 }
 
 /// What the relays have said. A keeper that had no sound keepsake has an empty row.
@@ -410,7 +411,8 @@ impl Recovery {
                 mark.regained_version = mark.regained_version.max(kept.made_at.0);
             }
             let parted_at = last_restore(&self.ledger)?.unwrap_or(0);
-            let (merged, mut lost) = Merge::new(&self.ledger, kept, parted_at)?.add_to(change)?;
+            let (merged, mut lost) =
+                Merge::new(&self.ledger, kept, parted_at, self.redefine_monitor)?.add_to(change)?;
             let is_foreign = kept.moment().is_some()
                 && knowledge.reach_in(&kept.terms).is_none()
                 && kept.knowledge().reach_in(&self.ledger.terms()?).is_none();
@@ -496,7 +498,13 @@ impl Recovery {
     fn returns(&self, registry: &Registry) -> Result<Returns, Refusal> {
         let mut returns =
             Returns { keepers: 0, rows: self.ledger.scan(KEEPSAKES, Scan::default())? };
-        returns.keepers = keepers(registry).count().max(returns.of_keepers().count());
+        // A relay that was removed has discarded its keepsake, and the backup did not know that.
+        let was_dismissed = |row: &Row| {
+            let relay = row.key.parse().ok().and_then(|id: usize| registry.relays.get(id));
+            row.value.is_empty() && relay.is_some_and(|it| it.removed)
+        };
+        let called = returns.of_keepers().filter(|it| !was_dismissed(it)).count();
+        returns.keepers = keepers(registry).count().max(called);
         Ok(returns)
     }
 

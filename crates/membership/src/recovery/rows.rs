@@ -10,19 +10,23 @@ use tallyproof_api::token::Token;
 use tallyproof_ledger::{Change, Ledger, Revision, Row, Scan, Table};
 use tallyproof_serving::refusal::Refusal;
 use tallyproof_tables::{
-    self as tables, BARS, DECLARED, InRestore, QUESTIONS, REGAINED, RETENTION, SUCCESSORS,
-    TOKEN_NAMES, TOKENS,
+    self as tables, BARS, DECLARED, DEFINITIONS, InRestore, QUESTIONS, REGAINED, RETENTION,
+    SUCCESSORS, TOKEN_NAMES, TOKENS,
 };
 
-use super::done_since::DoneSince;
 use super::logging;
 use crate::bars::Barred;
 use crate::clones::successors;
+use crate::restore::done_since::DoneSince;
 use crate::restore::keepsake::{Contents, KeptRow};
 use crate::restore::knowledge::{Knowledge, Moment, Regained};
 use crate::restore::loss::Loss;
 
+/// Adds what follows for a monitor's other rows when this row of its definition gets that value.
+pub type Redefine = fn(&Ledger, Change, &Row, &[u8]) -> Result<Change, Refusal>;
+
 pub struct Merge<'a> {
+    redefine_monitor: Redefine,
     ledger: &'a Ledger,
     kept: &'a Contents,
     regained: Regained,
@@ -43,6 +47,7 @@ impl<'a> Merge<'a> {
         ledger: &'a Ledger,
         kept: &'a Contents,
         parted_at: Revision,
+        redefine_monitor: Redefine,
     ) -> Result<Self, Refusal> {
         let (here, there) = (Knowledge::of(ledger)?, kept.knowledge());
         let mut also_known_there = HashSet::new();
@@ -53,6 +58,7 @@ impl<'a> Merge<'a> {
             }
         }
         Ok(Self {
+            redefine_monitor,
             ledger,
             kept,
             regained: Regained { made_at: kept.made_at, learned: there.beyond(&here) },
@@ -145,6 +151,10 @@ impl<'a> Merge<'a> {
             }
             if sides.1.is_none() || is_a_namesake(sides) {
                 change = self.without_parts(change, table, key)?;
+            } else if let Some((held, value)) = sides.0.as_ref().zip(value)
+                && table == DEFINITIONS
+            {
+                change = (self.redefine_monitor)(self.ledger, change, held, value)?;
             }
         }
         Ok(change)

@@ -39,16 +39,20 @@ pub fn discard(ledger: &Ledger, change: Change) -> Result<Change, Refusal> {
     Ok(held.iter().fold(change, |change, row| change.delete(PENDING, &row.key)))
 }
 
-/// A removal is left out, since nothing that followed it can undo it.
 fn is_in_keepsakes(edit: &Edit) -> bool {
-    matches!(
-        edit,
+    match edit {
         Edit::AddAgent { .. }
-            | Edit::AddRelay { .. }
-            | Edit::MoveRelay(..)
-            | Edit::MoveStore(..)
-            | Edit::UseLan(..)
-            | Edit::Configure(_)
-            | Edit::Rotate(RotationStep::Stage(..))
-    )
+        | Edit::AddRelay { .. }
+        | Edit::MoveRelay(..)
+        | Edit::MoveQuerier(..)
+        | Edit::MoveStore(..)
+        | Edit::SetZone(..)
+        | Edit::UseLan(..)
+        | Edit::Configure(_)
+        | Edit::Rotate(RotationStep::Stage(..)) => true,
+        // Nothing that followed these can undo them.
+        Edit::RemoveAgent(_) | Edit::RemoveRelay(_) | Edit::Shun(..) => false,
+        // The queriers make these by themselves.
+        Edit::PlaceRelay(_) | Edit::Rotate(_) | Edit::Renew | Edit::SetExtraPaths(_) => false,
+    }
 }

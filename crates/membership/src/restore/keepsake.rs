@@ -102,6 +102,9 @@ pub struct Layout {
     /// By the relay's name.
     #[serde(default)]
     pub zones: BTreeMap<String, String>,
+    /// By the querier's name.
+    #[serde(default)]
+    pub queriers: BTreeMap<String, SocketAddr>,
     pub without_lan: Vec<String>,
     pub moved_stores: Vec<MovedStore>,
     /// The version that staged the newest fleet key.
@@ -237,6 +240,7 @@ impl Layout {
                 .serving()
                 .filter_map(|(id, it)| Some((it.name.clone(), registry.zone_of(id)?.into())))
                 .collect(),
+            queriers: registry.queriers.iter().map(|it| (it.name.clone(), it.address)).collect(),
             without_lan: registry.without_lan.iter().map(|id| store(id).name.clone()).collect(),
             moved_stores: shunned.chunk_by(|a, b| a.0 == b.0).map(moved).collect(),
             rotated_in: registry.keys().newest().staged,

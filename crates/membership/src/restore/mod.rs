@@ -8,6 +8,7 @@
 //! Disks that were rolled back look like the latest until a keeper calls. So the [`gate`] says what is
 //! trusted meanwhile, and the [`roll_call`] opens it.
 
+pub mod done_since;
 pub mod gate;
 pub mod handing_out;
 pub mod held_edits;

@@ -1,7 +1,11 @@
 //! What people changed since the backup is back after a restore, or is named as lost.
 
+use std::fs;
+
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use tallyproof_api::client::ClientConfig;
+use tallyproof_api::restore::NOT_KEPT;
 use tallyproof_ledger::{Change, Operator, Table};
 use tallyproof_querier::config::QuerierConfig;
 use tallyproof_registry::{AgentId, Edit};
@@ -33,7 +37,7 @@ pub fn operator(rig: &Rig) -> (Operator, Runtime) {
 }
 
 fn rename(rig: &Rig, from: &str, to: &str) {
-    std::fs::rename(rig.path(from), rig.path(to)).unwrap();
+    fs::rename(rig.path(from), rig.path(to)).unwrap();
 }
 
 #[test]
@@ -52,6 +56,52 @@ fn a_longer_retention_is_back_before_any_answer_expires() {
     restore_whole(&mut rig);
     assert_eq!(runtime.block_on(operator.retention()).unwrap(), None);
     assert_eq!(rig.get(&path), answer);
+}
+
+#[test]
+fn any_querier_and_the_operator_say_that_a_change_is_not_kept_only_if_no_relay_has_it() {
+    let mut rig = Rig::start(3, 1, 0);
+    rig.stop("r0", Signal::TERM);
+    let mut config: toml::Table =
+        fs::read_to_string(rig.path("r0/relay.toml")).unwrap().parse().unwrap();
+    config["queriers"].as_array_mut().unwrap().truncate(1);
+    fs::write(rig.path("r0/relay.toml"), config.to_string()).unwrap();
+    rig.launch("r0");
+    let mut at_q3 = ClientConfig::load(&rig.path("fleet/client.toml")).unwrap();
+    at_q3.url.drain(..2);
+    at_q3.save(&rig.path("fleet/q3.toml")).unwrap();
+    let warns = |args: &[&str]| {
+        let output = rig.command(args).env("TALLYPROOF_CONFIG", "fleet/q3.toml").output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stderr).unwrap().contains(NOT_KEPT)
+    };
+    let mut days = 1..;
+    let mut warnings = || {
+        let period = format!("{}d", days.next().unwrap());
+        [
+            warns(&["ledger", "retention", &period, "--config", "fleet/q1/querier.toml"]),
+            warns(&["token", "create", &format!("t{period}"), "--role", "reader"]),
+        ]
+    };
+    eventually("neither warns", || warnings() == [false, false]);
+    rig.signal("r0", Signal::STOP);
+    assert_eq!(warnings(), [true, true]);
+}
+
+#[test]
+fn a_relay_that_was_removed_since_the_backup_and_still_runs_holds_up_no_restore() {
+    let mut rig = Rig::start(3, 1, 0);
+    ledger(&rig, "backup");
+    rig.add(&["r1".into()]);
+    rig.run(&["relay", "remove", "r0"]);
+    eventually("it has discarded its keepsake", || !rig.path("r0/data/keepsake.json").exists());
+    pass_all_on(&rig, &["r1"]);
+    // The restore is to hear the removed one first.
+    rig.signal("r1", Signal::STOP);
+    restart_from_backup(&mut rig);
+    await_unconfirmed(&rig);
+    rig.signal("r1", Signal::CONT);
+    await_whole(&rig);
 }
 
 #[test]
@@ -144,7 +194,7 @@ fn a_store_stays_off_the_relays_that_it_was_moved_from_and_keeps_its_holiday() {
     let mut rig = Rig::start(3, 6, 0);
     rig.enrol_all(&["h0".into()]);
     ledger(&rig, "backup");
-    std::fs::write(rig.path("stores.csv"), "store,subnets,hosts\ns0,10.0.18.0/24,2\n").unwrap();
+    fs::write(rig.path("stores.csv"), "store,subnets,hosts\ns0,10.0.18.0/24,2\n").unwrap();
     rig.run(&["store", "move", "s0"]);
     rig.run(&["store", "import", "stores.csv"]);
     rig.run(&["store", "holiday", "set", "stocktaking", "--all", "--for", "1d"]);

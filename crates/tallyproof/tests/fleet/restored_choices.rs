@@ -7,7 +7,7 @@ use tallyproof_api::notice::{Notifier, Power};
 use crate::recovery::await_whole;
 use crate::regaining::{pass_all_on, restore_whole};
 use crate::restore::{ledger, restart_from_backup};
-use crate::rig::{Rig, eventually};
+use crate::rig::{Rig, eventually, free_port};
 use crate::rollbacks::await_unconfirmed;
 
 #[test]
@@ -145,7 +145,85 @@ fn an_alarm_that_began_since_the_backup_recovers_once_its_host_says_no() {
     rig.run(&["host", "clones", "--dismiss", "h0"]);
     let count = |kind| monitors.map(|it| events_of(&rig, it, kind));
     eventually("both recover", || count("monitor.recovered") == [1, 1]);
-    assert_eq!(count("monitor.firing"), [0, 0]);
+    assert_eq!(count("monitor.firing"), [1, 1], "nobody may have heard of the alarm");
+}
+
+#[test]
+fn a_monitor_that_got_an_unrelated_question_since_the_backup_forgets_the_old_ones_matches() {
+    let mut rig = Rig::start(3, 1, 2);
+    let monitor = |rig: &Rig| rig.get("/v1/monitors/m");
+    rig.run(&["monitor", "set", "m", "patch == '7.2'", "--above", "5", "--every", "2s"]);
+    eventually("both match", || monitor(&rig)["last_check"]["count"] == 2);
+    rig.stop("h0", Signal::TERM);
+    ledger(&rig, "backup");
+    rig.run(&["monitor", "set", "m", "patch == 'bad'", "--every", "2s"]);
+    restore_whole(&mut rig);
+    eventually("it is checked", || monitor(&rig)["last_check"]["count"] == 0);
+    assert_eq!(
+        json!([monitor(&rig)["state"], monitor(&rig)["unconfirmed_hosts"]]),
+        json!(["ok", []])
+    );
+}
+
+#[test]
+fn a_hunt_that_a_restore_wound_back_names_its_lost_match_and_is_never_clean() {
+    let mut rig = Rig::start(3, 1, 3);
+    let hunt = |rig: &Rig, name: &str| rig.get(&format!("/v1/hunts/{name}"));
+    let await_closing = |rig: &Rig, name: &str| {
+        eventually("it closes", || hunt(rig, name)["state"] == "closed");
+        let hunt = hunt(rig, name);
+        json!([hunt["matched"], hunt["unsure"], hunt["warnings"].to_string().contains("restore")])
+    };
+    let start = |rig: &Rig, name: &str, question: &str| {
+        rig.run(&["hunt", "start", name, question, "--settle", "1s"]);
+    };
+    start(&rig, "earlier", "patch == 'bad'");
+    assert_eq!(await_closing(&rig, "earlier"), json!([0, 0, false]));
+    rig.stop("h0", Signal::TERM);
+    start(&rig, "incident", "patch == 'bad'");
+    eventually("the others say no", || hunt(&rig, "incident")["not_matched"] == 2);
+    ledger(&rig, "backup");
+    rig.set_facts("h0", json!({ "patch": "bad" }));
+    rig.launch("h0");
+    assert_eq!(await_closing(&rig, "incident"), json!([1, 0, false]));
+    rig.set_facts("h0", json!({ "patch": "good" }));
+    eventually("the match has hidden", || rig.ask("patch == 'good'").1["count"] == 1);
+
+    restore_whole(&mut rig);
+    assert_eq!(await_closing(&rig, "incident"), json!([0, 3, true]));
+    assert!(hunt(&rig, "incident")["warnings"].to_string().contains("did: h0."));
+    start(&rig, "later", "patch == 'bad'");
+    for name in ["earlier", "later"] {
+        assert_eq!(await_closing(&rig, name), json!([0, 0, false]), "{name}");
+    }
+}
+
+#[test]
+fn a_late_keepsake_moves_a_querier_unless_somebody_has_chosen_even_the_backups_address() {
+    let mut rig = Rig::start(3, 1, 0);
+    let addresses = |rig: &Rig| {
+        let queriers = rig.get("/v1/fleet")["registry"]["queriers"].take();
+        [1, 2].map(|at| queriers[at]["address"].as_str().unwrap().to_owned())
+    };
+    let ([_, old], lan) = (addresses(&rig), rig.get("/v1/settings")["lan"].take());
+    ledger(&rig, "backup");
+    let new = ["127.0.0.8", "127.0.0.9"].map(|ip| format!("{ip}:{}", free_port()));
+    rig.run(&["querier", "move", "q2", &new[0]]);
+    rig.run(&["querier", "move", "q3", &new[1]]);
+    let set_lan = |rig: &Rig, lan: bool| {
+        rig.client.until_done(|it| it.put("/v1/settings", &json!({ "lan": lan }))).unwrap();
+    };
+    set_lan(&rig, lan != true);
+    pass_all_on(&rig, &["r0"]);
+    rig.signal("r0", Signal::STOP);
+    restart_from_backup(&mut rig);
+    await_unconfirmed(&rig);
+    rig.run(&["querier", "move", "q3", &old]);
+    set_lan(&rig, lan == true);
+    rig.signal("r0", Signal::CONT);
+    await_whole(&rig);
+    eventually("one has moved", || addresses(&rig) == [&*new[0], &*old]);
+    assert_eq!(rig.get("/v1/settings")["lan"], lan);
 }
 
 #[test]

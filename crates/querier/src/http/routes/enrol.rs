@@ -253,7 +253,7 @@ pub async fn readmit_relay(
     Body(application): Body<RelayApplication>,
 ) -> Result<Response, Refused> {
     applicant(&signed, application.key).await?;
-    let Recovery { ledger, fleet } = &*recovery;
+    let Recovery { ledger, fleet, .. } = &*recovery;
     let signer = signer(fleet, &certificate, &application.terms()).await?;
     // One that a keepsake brought back needs only to learn its ID, so a retired key will do.
     let is_this = |it: &RelayEntry| it.key == application.key && it.name == application.name;

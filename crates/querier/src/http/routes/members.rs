@@ -21,6 +21,7 @@ use tallyproof_membership::presence::Presence;
 use tallyproof_membership::presence::dormant::Dormancy;
 use tallyproof_membership::presence::hosts::Snapshot;
 use tallyproof_membership::registry::Fleet;
+use tallyproof_membership::restore::done_since::note_choice;
 use tallyproof_protocol::PathState;
 use tallyproof_registry::{AgentId, Edit, PublicKey, QuerierId, Registry};
 use tallyproof_serving::blocking::run_blocking;
@@ -376,6 +377,7 @@ pub async fn remove_relay(
     responses((status = 204, description = "Moved."),
         (status = 202, description = "Not in force yet.", body = Object)))]
 pub async fn move_querier(
+    State(ledger): State<Ledger>,
     State(edits): State<Arc<Edits>>,
     State(sweeper): State<Arc<Sweeper>>,
     Admin(admin): Admin,
@@ -387,6 +389,7 @@ pub async fn move_querier(
     let (id, entry) =
         queriers.find(|(_, entry)| entry.name == name).ok_or_else(|| unknown("querier", &name))?;
     if entry.address == address && known.pending.is_none() {
+        note_choice(&ledger, &admin.name, "querier.move", &name).await?;
         return Ok(done_once(&sweeper, |it| it.queriers[id.index()].address == address).await);
     }
     let (edit, subject) = (Edit::MoveQuerier(id, address), format!("{name} to {address}"));

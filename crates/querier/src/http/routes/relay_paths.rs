@@ -11,6 +11,7 @@ use tallyproof_ledger::Ledger;
 use tallyproof_membership::edits::{Edits, Pending};
 use tallyproof_membership::registry::Fleet;
 use tallyproof_membership::relay_paths::{ZONE_CHANGE, check_zone, describe, zone_change};
+use tallyproof_membership::restore::done_since::note_choice;
 use tallyproof_registry::Edit;
 
 use super::extract::{Admin, Body, Path, Reader};
@@ -43,6 +44,7 @@ pub async fn extra_paths(
     responses((status = 204, description = "In force."),
         (status = 202, description = "Not in force yet.", body = Object)))]
 pub async fn set_zone(
+    State(ledger): State<Ledger>,
     State(edits): State<Arc<Edits>>,
     State(sweeper): State<Arc<Sweeper>>,
     Admin(admin): Admin,
@@ -52,6 +54,7 @@ pub async fn set_zone(
     let known = edits.look_up("relay", &name).await?;
     let id = known.registry.relay_named(&name).ok_or_else(|| unknown("relay", &name))?;
     if known.registry.zone_of(id) == zone.as_deref() && known.pending.is_none() {
+        note_choice(&ledger, &admin.name, ZONE_CHANGE, &name).await?;
         return Ok(done_once(&sweeper, |it| it.zone_of(id) == zone.as_deref()).await);
     }
     check_zone(&known.registry, zone.as_deref())?;

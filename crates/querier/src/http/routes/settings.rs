@@ -7,8 +7,10 @@ use axum::extract::State;
 use axum::response::Response;
 use serde::Deserialize;
 use tallyproof_asking::sweeper::Sweeper;
+use tallyproof_ledger::Ledger;
 use tallyproof_membership::edits::{Edits, Pending};
 use tallyproof_membership::registry::Fleet;
+use tallyproof_membership::restore::done_since::note_choice;
 use tallyproof_registry::{Edit, Settings};
 use tallyproof_serving::refusal::Refusal;
 use utoipa::ToSchema;
@@ -50,6 +52,7 @@ pub async fn show(State(fleet): State<Arc<Fleet>>, _: Reader) -> Json<Settings> 
     responses((status = 204, description = "New questions use the new settings."),
         (status = 202, description = "Not in force yet.", body = Object)))]
 pub async fn change(
+    State(ledger): State<Ledger>,
     State(edits): State<Arc<Edits>>,
     State(sweeper): State<Arc<Sweeper>>,
     Admin(admin): Admin,
@@ -65,11 +68,22 @@ pub async fn change(
         ..old
     };
     new.check().map_err(|error| Refusal::bad_request(error.to_string()))?;
+    let action = "settings.change";
+    for (name, is_as_it_was) in [
+        ("tolerated_offline", change.tolerated_offline == Some(old.tolerated_offline)),
+        ("tolerated_absent", change.tolerated_absent == Some(old.tolerated_absent)),
+        ("lan", change.lan == Some(old.lan)),
+        ("check_in_s", change.check_in_s == Some(old.check_in_s)),
+    ] {
+        if is_as_it_was {
+            note_choice(&ledger, &admin.name, action, name).await?;
+        }
+    }
     if new == old && known.pending.is_none() {
         return Ok(done_once(&sweeper, |it| it.settings == new).await);
     }
     let (edit, subject) = (Edit::Configure(new), differences(&old, &new));
-    let action = "settings.change".into();
+    let action = action.into();
     Ok(submit(&edits, &known, Pending { edit, by: admin.name, action, subject }).await?)
 }
 

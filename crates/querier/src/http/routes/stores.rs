@@ -12,6 +12,7 @@ use tallyproof_asking::sweeper::Sweeper;
 use tallyproof_ledger::Ledger;
 use tallyproof_membership::edits::{Edits, Pending};
 use tallyproof_membership::quarantine;
+use tallyproof_membership::restore::done_since::note_choice;
 use tallyproof_overlay::Overlay;
 use tallyproof_registry::{Edit, Registry, RelayId, StoreId};
 use tallyproof_serving::refusal::Refusal;
@@ -125,6 +126,7 @@ pub async fn move_store(
         return Err(Refusal::conflict(format!("{relay:?} {problem}: choose another")).into());
     }
     if relays.iter().all(|relay| present.contains(relay)) && known.pending.is_none() {
+        note_choice(&ledger, &admin.name, "store.move", &name).await?;
         let has_moved = |it: &Registry| {
             it.stores.get(store.index()).is_some_and(|entry| entry.relays == *present)
         };
@@ -144,6 +146,7 @@ pub async fn move_store(
     responses((status = 204, description = "In force. Agents learn of it when they next check in."),
         (status = 202, description = "Not in force yet.", body = Object)))]
 pub async fn use_lan(
+    State(ledger): State<Ledger>,
     State(edits): State<Arc<Edits>>,
     State(sweeper): State<Arc<Sweeper>>,
     Admin(admin): Admin,
@@ -153,6 +156,7 @@ pub async fn use_lan(
     let known = edits.look_up("store", &name).await?;
     let store = find(&known.registry, &name)?;
     if known.registry.without_lan.contains(&store) != lan && known.pending.is_none() {
+        note_choice(&ledger, &admin.name, "store.lan", &name).await?;
         return Ok(done_once(&sweeper, |it| it.without_lan.contains(&store) != lan).await);
     }
     let (edit, action) = (Edit::UseLan(store, lan), "store.lan".into());
