@@ -10,7 +10,7 @@
 
 **Fix.** A hunt is *wound back* if a restore's row lies between its start and its final counts. All its no's are then `unsure`, so no client calls it clean. That follows from revisions, so it holds for older backups too. Keepsakes also carry the names of each hunt's first 20 matches, and the warning names those whose rows are lost.
 
-The names alone could not make a hunt clean again: a match is shown before a keeper has it. Holding the restore open until an admin confirms was the other option, but that keeps every answer unverified for one hunt's sake, and leaves the hunt looking clean afterwards.
+The names alone could not make a hunt clean again: a match is shown before a keeper has it. Holding the restore open until an admin confirms was the other option, but that keeps every answer unverified for one hunt's sake, and leaves the hunt looking clean afterwards. At first the names were declared as dropped after damage, which dropped their whole batch with them. A test of kept stores caught that.
 
 **Test.** `a_hunt_that_a_restore_wound_back_names_its_lost_match_and_is_never_clean` in `crates/tallyproof/tests/fleet/restored_choices.rs`.
 

@@ -141,6 +141,7 @@ pub struct Hunt {
     /// How many matches know only part of their list, and have given that.
     pub partial: u64,
     /// How many of `not_matched` may match after all: they may have a copy, or had only just started.
+    /// All of them, once a restore has lost some of its answers.
     pub unsure: u64,
     /// How many hosts matched, and have since said no.
     pub cleared: u64,

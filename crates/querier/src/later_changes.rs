@@ -14,8 +14,9 @@ use tallyproof_membership::keys::{self, Salted};
 use tallyproof_membership::registry::Numbered;
 use tallyproof_registry::{AgentId, Amendment, Edit, PublicKey, RelayId};
 use tallyproof_tables::{
-    self as tables, AMENDMENTS, AUDIT, AfterDamage, AuditEntry, BARS, HARDWARE, HUNT_BATCHES, KEYS,
-    OPERATOR, PENDING, REPEATED, RESULTS, SESSIONS, SNAPSHOTS, SUBJECTS, TOKEN_USES, TOKENS,
+    self as tables, AMENDMENTS, AUDIT, AfterDamage, AuditEntry, BARS, HARDWARE, HUNT_BATCHES,
+    HUNT_FIRST_MATCHES, KEYS, OPERATOR, PENDING, REPEATED, RESULTS, SESSIONS, SNAPSHOTS, SUBJECTS,
+    TOKEN_USES, TOKENS,
 };
 
 const SETTINGS_CHANGE: &str = "settings.change";
@@ -43,7 +44,7 @@ pub fn judge(write: &LaterWrite) -> Replay {
         (HUNT_BATCHES, Some(_)) if !follows_its_batch(write) => Replay::Never,
         // Later changes in the log expect these rows.
         (RESULTS | SUBJECTS, _) if write.is_logged => Replay::Along,
-        (RESULTS | SUBJECTS, _) => Replay::Needless,
+        (RESULTS | SUBJECTS | HUNT_FIRST_MATCHES, _) => Replay::Needless,
         _ => as_declared(declared.after_damage, write),
     }
 }

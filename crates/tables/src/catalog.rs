@@ -163,7 +163,7 @@ tables! {
     /// Its answers, packed, by its ID and their number. No number is left out, and no row changes.
     HUNT_BATCHES = "hunt-batches", Lost, ByItself;
     /// The names of its first matches, by its ID and their keys. See [`tallyproof_hunting::wound_back`].
-    HUNT_FIRST_MATCHES = "hunt-first-matches", KeptLatest("names of hosts that hunts had matched"), Dropped;
+    HUNT_FIRST_MATCHES = "hunt-first-matches", KeptLatest("names of hosts that hunts had matched"), OwnRule;
     /// The places that open hunts take. See [`super::places`].
     HUNT_PLACES = "hunt-places", Lost, WithItsChange;
     /// How far its webhook has got, by its ID.
