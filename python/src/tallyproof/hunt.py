@@ -40,7 +40,7 @@ class Hunt(Result):
         self.cleared: int = self.raw["cleared"]
         """How many hosts matched, and no longer do."""
         self.unsure: int = self.raw["unsure"]
-        """How many of `not_matched` may have a copy, or had only just started."""
+        """How many of `not_matched` may have a copy or had just started. All, after a restore."""
         self.headline: str = self.raw["headline"]
         self.warnings: tuple[str, ...] = (*self.raw["warnings"], *([OUT_OF_DATE] if reply.is_out_of_date else []))
         self.count = self._count()
