@@ -227,7 +227,8 @@ fn constant(node: &Node, shift: i64) -> Option<Json> {
     is_fixed(node).then_some(())?;
     let (nobody, meter) = (Host::new("", "", "", Map::new()), Meter::new());
     let value = evaluate::value(node, nobody.facts(), &meter).ok()?;
-    let json: Json = serde_json::from_str(&json::start_of(value, 2 * MAX_EXPRESSION_BYTES)).ok()?;
+    let json: Json =
+        serde_json::from_str(&json::start_of(value, 2 * MAX_EXPRESSION_BYTES).ok()?).ok()?;
     Some(match (value, json) {
         (_, json) if shift == 0 => json,
         (Value::Timestamp(time), _) => time

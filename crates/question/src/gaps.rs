@@ -24,6 +24,8 @@ use crate::value::{List, Map, Value};
 pub struct Gaps<'a> {
     /// In order of their lists' addresses.
     lists: Vec<(usize, Gap<'a>)>,
+    /// Likewise, the facts that hold such a list.
+    holders: Vec<(usize, Gap<'a>)>,
     /// What the question's loops look for among the signatures.
     sought: Sought,
     operands: Cell<Operands<'a>>,
@@ -74,7 +76,8 @@ pub fn known_value<'a>(
     meter: &'a Meter,
 ) -> Outcome<'a, (Value<'a>, bool)> {
     let Some(gaps) = gaps else { return Ok((evaluate::value(plan, scope, meter)?, false)) };
-    match (evaluate::value(plan, WithGaps(scope, gaps), meter), gaps.check_result()) {
+    let value = evaluate::value(plan, WithGaps(scope, gaps), meter);
+    match (value.and_then(|it| gaps.check_within(it, meter).map(|()| it)), gaps.check_result()) {
         (Ok(list @ Value::List(_)), Err(_)) => Ok((list, true)),
         (value, whole) => Ok((whole.and(value)?, false)),
     }
@@ -101,12 +104,19 @@ impl<'a> Gaps<'a> {
             let fact = path.split(|it| *it == b'.').next();
             names.iter().any(|it| Some(it.as_bytes()) == fact)
         });
+        let holder = |&(path, gap): &(&[u8], _)| {
+            let fact = &path[..path.iter().position(|it| *it == b'.')?];
+            Some((address(facts.get(fact)?)?, gap))
+        };
+        let mut holders = Vec::from_iter(gaps.iter().filter_map(holder));
+        holders.sort_by_key(|it| it.0);
+        holders.dedup_by_key(|it| it.0);
         let located = |(path, gap)| Some((address(look_up(facts, path)?)?, gap));
         let mut lists = Vec::from_iter(gaps.into_iter().filter_map(located));
         lists.sort_by_key(|it| it.0);
         // Signatures that may lack anything say no more for also lacking a source.
         lists.dedup_by_key(|it| it.0);
-        (!lists.is_empty()).then(|| Self { lists, sought, operands: Cell::default() })
+        (!lists.is_empty()).then(|| Self { lists, holders, sought, operands: Cell::default() })
     }
 
     /// A copy, for an evaluation whose values live less long.
@@ -114,7 +124,8 @@ impl<'a> Gaps<'a> {
     where
         'a: 'b,
     {
-        Gaps { lists: self.lists.clone(), sought: self.sought, operands: Cell::default() }
+        let (lists, holders) = (self.lists.clone(), self.holders.clone());
+        Gaps { lists, holders, sought: self.sought, operands: Cell::default() }
     }
 
     /// The value that `evaluate` gives `node`, unless a gap in an operand leaves it in doubt.
@@ -128,6 +139,12 @@ impl<'a> Gaps<'a> {
         let outcome = evaluate();
         let operands = self.operands.get();
         let outcome = outcome.and_then(|value| {
+            if let Node::Operator(Operator::Equal | Operator::NotEqual, _) = node
+                && let [Some(left), Some(right)] = operands.first
+                && left.kind() == right.kind()
+            {
+                self.check_within(left, meter).and(self.check_within(right, meter))?;
+            }
             let passed_on = self.passed_on(node, operands, value, meter)?;
             outer.add(value, passed_on.or_else(|| self.gap_of(value)));
             Ok(value)
@@ -155,6 +172,24 @@ impl<'a> Gaps<'a> {
     fn check_result(&self) -> Outcome<'a, ()> {
         let reason = self.operands.take().gap.and_then(|it| it.1.reason());
         reason.map_or(Ok(()), |it| Err(Failure::Incomplete(it)))
+    }
+
+    /// Fails if a list that has a gap lies within `value`, which is taken as a whole.
+    fn check_within(&self, value: Value<'a>, meter: &Meter) -> Outcome<'a, ()> {
+        match value {
+            _ if self.holders.is_empty() => Ok(()),
+            Value::List(List::Built(items)) | Value::Map(Map::Built(items)) => {
+                meter.spend(items.len())?;
+                items.iter().try_for_each(|it| self.check_within(*it, meter))
+            }
+            _ => {
+                let holder =
+                    address(value).and_then(|at| self.holders.iter().find(|it| it.0 == at));
+                holder
+                    .and_then(|it| it.1.reason())
+                    .map_or(Ok(()), |it| Err(Failure::Incomplete(it)))
+            }
+        }
     }
 
     fn gap_of(&self, value: Value<'a>) -> Option<Gap<'a>> {

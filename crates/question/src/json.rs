@@ -2,16 +2,22 @@
 
 use std::io;
 
-use serde::ser::{Serialize, SerializeMap, Serializer};
+use serde::ser::{Error, Serialize, SerializeMap, Serializer};
 
+use crate::error::{Failure, Outcome};
 use crate::value::Value;
 
-/// At most `limit` bytes, ending between two characters.
-pub fn start_of(value: Value<'_>, limit: usize) -> String {
+const NO_NUMBER: Failure<'static> =
+    Failure::Incomplete(b"the value is infinite or no number, as after a division by zero");
+
+/// At most `limit` bytes, ending between two characters. It fails on a number that JSON lacks.
+pub fn start_of(value: Value<'_>, limit: usize) -> Outcome<'static, String> {
     let mut start = Start { bytes: Vec::new(), limit };
     // Writing fails once `limit` is reached, which is the intended truncation.
-    serde_json::to_writer(&mut start, &Json { value, limit }).ok();
-    whole_characters(&start.bytes).into()
+    match serde_json::to_writer(&mut start, &Json { value, limit }) {
+        Err(error) if !error.is_io() => Err(NO_NUMBER),
+        _ => Ok(whole_characters(&start.bytes).into()),
+    }
 }
 
 struct Start {
@@ -46,7 +52,8 @@ impl Serialize for Json<'_> {
             Value::Bool(truth) => to.serialize_bool(truth),
             Value::Int(number) => to.serialize_i64(number),
             Value::Uint(number) => to.serialize_u64(number),
-            Value::Double(number) => to.serialize_f64(number),
+            Value::Double(number) if number.is_finite() => to.serialize_f64(number),
+            Value::Double(number) => Err(S::Error::custom(number)),
             Value::Text(text) => to.serialize_str(whole_characters(&text[..enough(text.len())])),
             Value::Bytes(bytes) => to.collect_str(&bytes[..enough(bytes.len())].escape_ascii()),
             Value::Marked(..) | Value::Spelled(_) => json(value.plain()).serialize(to),

@@ -30,7 +30,7 @@ impl Question {
             // This finds the cause, which may be a misspelt member.
             self.value_as_json_with(host, lists, limit)?;
         }
-        Ok((json::start_of(value, limit), has_gap || has_left_out.get()))
+        Ok((json::start_of(value, limit)?, has_gap || has_left_out.get()))
     }
 }
 

@@ -69,6 +69,7 @@ pub use fact::{FACT_GAPS, Fact};
 pub use host::Host;
 pub use lint::{Lint, lint, refuse_slips};
 pub use list::Lists;
+pub use marks::PROCESS_COLUMNS;
 pub use on_demand::{DELETED_LIBRARIES, LIBRARIES, SYSTEM_PACKAGES};
 pub use packed::extend::Cell;
 pub use partial::Prospect;
@@ -238,7 +239,7 @@ impl Question {
         }
         let ((given, meter), gaps) = (begin(host, lists), self.gaps(host, lists));
         let (value, has_gap) = gaps::known_value(&self.plan, given, gaps.as_ref(), &meter)?;
-        let mut json = json::start_of(value, limit);
+        let mut json = json::start_of(value, limit)?;
         if has_gap && json.ends_with(']') {
             json.pop();
         }

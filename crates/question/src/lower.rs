@@ -240,7 +240,7 @@ impl<'a> Lowering<'a> {
                 let it = Spelled::new(text.inner());
                 let is_version =
                     self.calls_version && version::as_version(it.text.as_bytes()).is_some();
-                match it.has_other_spellings() || !it.parts.is_empty() || is_version {
+                match !it.is_ordinary() || is_version {
                     true => Literal::Spelled(Box::new(it)),
                     false => Literal::Text(it.text),
                 }

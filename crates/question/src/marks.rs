@@ -7,6 +7,7 @@
 use crate::installed::VERSIONS;
 use crate::packed::{Edits, PackedMap};
 use crate::spelling::could_be_a_domain;
+use crate::texts::times;
 use crate::value::{List, Map, Value};
 use crate::version::{Product, Rules, Scheme};
 use crate::{Ecosystem, LIBRARIES, SYSTEM_PACKAGES};
@@ -29,6 +30,8 @@ const DOMAIN_WORDS: [&str; 11] = [
 ];
 /// These leave it to the words before them to say what a text is.
 const PLAIN_WORDS: [&str; 4] = ["name", "names", "query", "queries"];
+/// An osquery row with one of these is a process's.
+pub const PROCESS_COLUMNS: [&str; 4] = ["pid", "cmdline", "cwd", "on_disk"];
 /// The agent's long facts, which have none.
 const WITHOUT_DOMAINS: [&str; 9] = [
     LIBRARIES,
@@ -49,9 +52,16 @@ pub enum Mark {
     LongName,
     /// All that Linux kept of a process's name, which may have been longer.
     CutName,
+    /// A column of osquery's that is as long as that, in a row that may not be a process's.
+    MaybeCutName,
     /// The name of a process on Windows, which some tools show without `.exe`.
     Program,
     AnyCase,
+    /// A domain or a host's name, whatever its ending.
+    Domain,
+    Time,
+    /// A whole number, which osquery has logged as text.
+    Number,
     /// `os.id`, which people know by other names too.
     System,
     /// A name that has the spellings of one from this ecosystem.
@@ -59,7 +69,7 @@ pub enum Mark {
 }
 
 impl Mark {
-    pub const ALL: [Self; 18] = [
+    pub const ALL: [Self; 22] = [
         Self::Version(Rules::of(Scheme::Dpkg)),
         Self::Version(Rules::of(Scheme::Rpm)),
         Self::Version(Rules::of(Scheme::Apk)),
@@ -68,7 +78,11 @@ impl Mark {
         Self::LongName,
         Self::CutName,
         Self::Program,
+        Self::MaybeCutName,
         Self::AnyCase,
+        Self::Domain,
+        Self::Time,
+        Self::Number,
         Self::System,
         Self::Library(Ecosystem::Maven),
         Self::Library(Ecosystem::Npm),
@@ -113,12 +127,15 @@ pub fn mark(packed: &mut [u8]) {
     let release = Rules { scheme: Scheme::Plain, product: Product::System };
     edits.mark(member(os, "version"), Mark::Version(release));
     edits.mark(member(os, "id"), Mark::System);
-    edits.mark(member(facts, "hostname"), Mark::AnyCase);
+    mark_time(member(facts, "booted_at"), &mut edits);
     let [upstream, revision] =
         ["kernel_upstream", "kernel_revision"].map(|it| text(facts, it).unwrap_or_default());
     let product = Product::of_kernel(upstream, revision);
     edits.mark(member(facts, "kernel"), Mark::Version(Rules { scheme: Scheme::Kernel, product }));
     edits.mark(member(facts, "kernel_upstream"), Mark::Version(Rules::of(Scheme::Plain)));
+    // Of two marks the later one stays.
+    let rows = || items(member(facts, "osquery")).flat_map(|it| items(Some(it)));
+    rows().for_each(|it| mark_columns(it, is_windows, &mut edits));
     mark_by_names(facts, Named::Otherwise, &mut edits);
     mark_packages(facts, &mut edits);
     mark_libraries(facts, &mut edits);
@@ -133,17 +150,59 @@ pub fn mark(packed: &mut [u8]) {
             items(Some(value)).chain([value]).for_each(|it| edits.mark(Some(it), Mark::AnyCase));
         }
     }
-    // A query that has these two columns lists processes, and osquery itself restores no names.
-    let is_process = |row: &Value<'_>| member(*row, "pid").and(member(*row, "name")).is_some();
-    for rows in items(member(facts, "osquery")) {
-        items(Some(rows)).for_each(|row| edits.take_keys_for_columns(row));
-        for row in items(Some(rows)).take_while(is_process) {
-            let is_cut = text(row, "name").is_some_and(|it| it.len() == KEPT_NAME_BYTES)
-                && !matches!(member(row, "name_is_cut"), Some(Value::Bool(false)));
-            mark_process(row, is_windows, is_cut, &mut edits);
-        }
+    // osquery itself restores no names.
+    for row in rows().filter(|it| is_process(*it)) {
+        let is_cut = text(row, "name").is_some_and(|it| it.len() == KEPT_NAME_BYTES)
+            && !matches!(member(row, "name_is_cut"), Some(Value::Bool(false)));
+        mark_process(row, is_windows, is_cut, &mut edits);
     }
     edits.apply(packed);
+}
+
+/// Whether an osquery row has a column that only processes have, or a program of the row's name.
+fn is_process(row: Value<'_>) -> bool {
+    let Some(name) = text(row, "name") else { return false };
+    let file = text(row, "path").and_then(|it| it.rsplit(['/', '\\']).next());
+    let is_program = |file: &str| match file.strip_prefix(name) {
+        Some("") => name.to_ascii_lowercase().ends_with(".exe"),
+        rest => rest.is_some() && name.len() == KEPT_NAME_BYTES,
+    };
+    PROCESS_COLUMNS.iter().any(|it| member(row, it).is_some()) || file.is_some_and(is_program)
+}
+
+/// A query may select any columns, under any names, so a process's name may be in any row but a
+/// package's.
+fn mark_columns(row: Value<'_>, is_windows: bool, edits: &mut Edits) {
+    let Value::Map(Map::Packed(columns)) = row else { return };
+    edits.take_keys_for_columns(row);
+    for (key, value) in (0..columns.len()).map(|at| columns.entry(at)) {
+        let Some(text) = value.text() else { continue };
+        let is_a_name = || {
+            let key = String::from_utf8_lossy(key).to_lowercase();
+            ["name", "proc", "comm", "parent"].iter().any(|it| key.contains(it))
+        };
+        if number_in(text).is_some() {
+            edits.mark(Some(value), Mark::Number);
+        } else if text.len() == KEPT_NAME_BYTES
+            && !is_windows
+            && is_a_name()
+            && columns.get(b"version").is_none()
+            && columns.get(&[key, b"_is_cut"].concat()).is_none()
+        {
+            edits.mark(Some(value), Mark::MaybeCutName);
+        }
+    }
+}
+
+/// The number that a text with [`Mark::Number`] stands for.
+pub fn number_in(text: &[u8]) -> Option<i64> {
+    const MAX_BYTES: usize = 20;
+    str::from_utf8(Some(text).filter(|it| it.len() <= MAX_BYTES)?).ok()?.parse().ok()
+}
+
+/// A fact of the user's own may have the same name, and other text.
+fn mark_time(time: Option<Value<'_>>, edits: &mut Edits) {
+    edits.mark(time.filter(|it| times::whole(*it).is_some()), Mark::Time);
 }
 
 /// Marks the packages that have been added to facts that are marked already.
@@ -161,7 +220,11 @@ pub fn mark_seen(packed: &mut [u8]) {
     let seen = member(facts, crate::SEEN).unwrap_or(Value::Null);
     mark_processes(member(seen, "processes"), is_windows, &mut edits);
     for domain in items(member(seen, "domains")) {
-        edits.mark(member(domain, "name"), Mark::AnyCase);
+        edits.mark(member(domain, "name"), Mark::Domain);
+    }
+    for entry in items(Some(seen)).flat_map(|it| items(Some(it))) {
+        edits.mark(member(entry, "first_seen"), Mark::Time);
+        edits.mark(member(entry, "last_seen"), Mark::Time);
     }
     edits.apply(packed);
 }
@@ -205,7 +268,9 @@ fn mark_by_names(value: Value<'_>, named: Named, edits: &mut Edits) {
             Named::WithDomain => could_be_a_domain(text),
             Named::Otherwise => false,
         });
-        edits.mark(is_domain.then_some(value), Mark::AnyCase);
+        // A count, such as `dns_queries`, keeps any mark that it has.
+        let is_domain = is_domain && value.text().and_then(number_in).is_none();
+        edits.mark(is_domain.then_some(value), Mark::Domain);
         return items(Some(value)).for_each(|it| mark_by_names(it, named, edits));
     };
     if let Some((version, name)) = map.get(b"version").zip(text(value, "name"))
@@ -235,6 +300,7 @@ fn mark_processes(list: Option<Value<'_>>, is_windows: bool, edits: &mut Edits) 
         mark_process(process, is_windows, is_cut, edits);
         let is_cut = matches!(member(process, "parent_name_is_cut"), Some(Value::Bool(true)));
         mark_name(member(process, "parent_name"), is_windows, is_cut, edits);
+        mark_time(member(process, "started_at"), edits);
     }
 }
 

@@ -43,9 +43,12 @@ impl Demand {
 }
 
 impl Question {
-    /// Whether it reads this member of a list's items, or could tell that they have it.
+    /// Whether it reads this member of a list's items, or could tell that they have it. A member
+    /// that says how to read another is needed whenever that one is.
     pub(crate) fn needs_member(&self, list: &str, member: &str) -> bool {
-        self.reads(&format!("{list}.{member}")) || may_notice(&self.plan, member)
+        self.reads(&format!("{list}.{member}"))
+            || may_notice(&self.plan, member)
+            || member.strip_suffix("_is_cut").is_some_and(|it| self.needs_member(list, it))
     }
 
     pub(crate) fn with_demanded(&self, host: &Host, record: Option<&dyn Record>) -> Host {

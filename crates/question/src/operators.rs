@@ -5,11 +5,12 @@ use std::cmp::Ordering;
 use cel::common::ast::operators as symbols;
 
 use crate::error::{Failure, Outcome};
-use crate::marks::Mark;
+use crate::marks::{Mark, number_in};
 use crate::meter::Meter;
 use crate::packed::PackedMap;
 use crate::spelled::Spelled;
 use crate::spelling::{Addresses, Meaning};
+use crate::texts::times;
 use crate::value::Value::{
     Bool, Bytes, Double, Duration, Int, Marked, Text, Timestamp, Uint, Version,
 };
@@ -108,6 +109,8 @@ impl Operator {
                 meter.spend_bulk(left.len().min(right.len()))?;
                 Some(left.cmp(right))
             }
+            _ if times::are_compared(left, right) => Some(times::order(left, right, meter)?),
+            _ if let Some([left, right]) = as_numbers(left, right) => order_numbers(left, right),
             _ if left.text().and(right.text()).is_some() => {
                 self.order(left.plain(), right.plain(), meter)?
             }
@@ -231,11 +234,12 @@ fn look_up_in_any_spelling<'a>(
     let Some(text) = key.text() else { return Ok(None) };
     match (look_up(Map::Packed(map), Text(text), meter)?, key) {
         (None, Value::Spelled(literal)) if !literal.has_other_spellings() => Ok(None),
+        (None, Marked(_, Mark::Number | Mark::Time)) => Ok(None),
         (None, Marked(name, Mark::LongName)) => {
             look_up(Map::Packed(map), Text(texts::cut(name)), meter)
         }
-        (None, Marked(_, Mark::AnyCase)) if map.ignores_case() => Ok(None),
-        (None, Marked(_, Mark::AnyCase)) => look_up_in_any_case(map, text, meter),
+        (None, Marked(_, Mark::AnyCase | Mark::Domain)) if map.ignores_case() => Ok(None),
+        (None, Marked(_, Mark::AnyCase | Mark::Domain)) => look_up_in_any_case(map, text, meter),
         (None, _) => search(Map::Packed(map), key, meter),
         (found, _) => Ok(found),
     }
@@ -300,6 +304,10 @@ pub fn equal<'a>(left: Value<'a>, right: Value<'a>, meter: &Meter) -> Outcome<'a
             meter.spend_bulk(left.len().min(right.len()))?;
             left == right
         }
+        _ if let Some([left, right]) = as_numbers(left, right) => {
+            order_numbers(left, right) == Some(Ordering::Equal)
+        }
+        _ if times::are_compared(left, right) => times::equal(left, right, meter)?,
         (Int(_) | Uint(_) | Double(_), _) => order_numbers(left, right) == Some(Ordering::Equal),
         (Bool(left), Bool(right)) => left == right,
         (Value::Null, Value::Null) => true,
@@ -331,6 +339,23 @@ pub fn equal<'a>(left: Value<'a>, right: Value<'a>, meter: &Meter) -> Outcome<'a
         }
         _ => false,
     })
+}
+
+/// Both as numbers, if one is a number that osquery has logged as text. It logs true as 1.
+#[inline(always)]
+fn as_numbers<'a>(left: Value<'a>, right: Value<'a>) -> Option<[Value<'a>; 2]> {
+    let number = |value| match value {
+        Int(_) | Uint(_) | Double(_) => Some(value),
+        Bool(truth) => Some(Int(truth.into())),
+        _ => None,
+    };
+    match (left, right) {
+        (Marked(text, Mark::Number), other) => {
+            number(other).and_then(|it| Some([Int(number_in(text)?), it]))
+        }
+        (other, Marked(text, Mark::Number)) => Some([number(other)?, Int(number_in(text)?)]),
+        _ => None,
+    }
 }
 
 fn order_numbers(left: Value<'_>, right: Value<'_>) -> Option<Ordering> {

@@ -2,6 +2,7 @@
 //! compiled, so that ordinary text costs nothing more to compare.
 
 use crate::spelling::{self, Meaning};
+use crate::texts::domains::AskedDomain;
 
 #[derive(Debug)]
 pub struct Spelled {
@@ -10,6 +11,8 @@ pub struct Spelled {
     pub meaning: Option<Meaning>,
     /// Whether it may be a domain, whose case does not matter, or a file's name, whose case does.
     pub may_be_a_domain: bool,
+    /// How it is read against a domain.
+    pub domain: Option<AskedDomain>,
     /// What else to look for when it is a part of a text.
     pub parts: Vec<Part>,
     /// What must come before those and after them, in place of the edges that `meaning` drops.
@@ -97,12 +100,26 @@ impl Spelled {
         }
         let edges = meaning.as_ref().map_or([Edge::Any; 2], |it| Edge::both_of(text, it));
         let may_be_a_domain = meaning.is_none() && spelling::could_be_a_domain(text.as_bytes());
-        Self { text: text.into(), may_be_a_domain, meaning, parts, edges }
+        let domain = match meaning {
+            None | Some(Meaning::Domain(_)) => AskedDomain::read(text),
+            _ => None,
+        };
+        Self { text: text.into(), may_be_a_domain, domain, meaning, parts, edges }
     }
 
     /// Whether it can equal any text but its own.
     pub fn has_other_spellings(&self) -> bool {
-        self.meaning.is_some() || self.may_be_a_domain || self.refanged().is_some()
+        self.meaning.is_some()
+            || self.may_be_a_domain
+            || self.refanged().is_some()
+            || self.domain.as_ref().is_some_and(|it| it.is_respelled)
+    }
+
+    /// Whether it compares with every text as its letters alone would.
+    pub fn is_ordinary(&self) -> bool {
+        !self.has_other_spellings()
+            && self.parts.is_empty()
+            && !self.domain.as_ref().is_some_and(|it| it.is_unusual)
     }
 
     pub fn refanged(&self) -> Option<&str> {

@@ -1,11 +1,14 @@
 //! Equality and search, for texts that are [marked](crate::marks) or [spelled](crate::spelled).
 
+pub mod domains;
 pub mod library_names;
+pub mod times;
 
 use std::net::Ipv6Addr;
 
 use memchr::memmem;
 
+use self::domains::AskedDomain;
 use self::library_names::LibraryName;
 use crate::error::{Failure, Outcome};
 use crate::marks::{KEPT_NAME_BYTES, Mark};
@@ -25,8 +28,11 @@ const HALF_A_LETTER: &[u8] = "\u{fffd}".as_bytes();
 pub const CUT_NAME: Failure<'static> =
     Failure::Incomplete(b"Linux cut a process's name, and the rest of it might match");
 
+/// A search that shares fewer bytes with the end of a name says nothing of whether that was cut.
+const LEAST_OVERLAP: usize = 4;
+
 const DOMAIN_OR_FILE: Failure<'static> = Failure::Incomplete(
-    b"two texts differ only in case, and may be domains or files; use `.lowerAscii()` or `string(...)`",
+    b"two texts differ only in spelling, and may be domains or files; use `.lowerAscii()` or `string(...)`",
 );
 
 /// Where in a text a part is looked for.
@@ -46,7 +52,12 @@ pub fn equal<'a>(left: Value<'a>, right: Value<'a>, meter: &Meter) -> Outcome<'a
     match (left, right) {
         _ if ours == theirs => Ok(true),
         (Value::Spelled(it), Value::Text(text)) | (Value::Text(text), Value::Spelled(it)) => {
-            Ok(covers(it, text, meter)? || differs_in_case(it, text, Place::Whole, meter)?)
+            Ok(covers(it, text, meter)? || is_in_as_a_domain(it, text, Place::Whole, meter)?)
+        }
+        (name @ Marked(text, Mark::MaybeCutName), other)
+        | (other, name @ Marked(text, Mark::MaybeCutName)) => {
+            Ok(equal(name.plain(), other, meter)?
+                || runs_on(text, other.text().unwrap_or_default(), Place::Whole)?)
         }
         _ => Ok(is_also_known_as(left, right, meter)? || is_also_known_as(right, left, meter)?),
     }
@@ -65,11 +76,16 @@ pub fn has<'a>(
         (Marked(_, Mark::Version(_)), _) if let Some(all) = version::readings_in(whole) => {
             return has_in_each_reading(all, part, place, meter).map(Some);
         }
-        (Marked(_, Mark::Program | Mark::AnyCase | Mark::System | Mark::Library(_)), _) => {
-            find_in_any_case(text, wanted, place, meter)?
-        }
+        (Marked(_, Mark::MaybeCutName), _) => return has_unless_cut(text, part, place, meter),
+        (
+            Marked(
+                _,
+                Mark::Program | Mark::AnyCase | Mark::Domain | Mark::System | Mark::Library(_),
+            ),
+            _,
+        ) => find_in_any_case(text, wanted, place, meter)?,
         // One search does for both spellings, so that a pass over long commands costs no more.
-        (Value::Text(_), Value::Spelled(Spelled { parts, .. })) if matches!(&parts[..], [Part::AnyCase(usual)] if usual.as_bytes() == wanted) =>
+        (Value::Text(_), Value::Spelled(Spelled { parts, .. })) if matches!(&parts[..], [Part::AnyCase(usual)] if usual.as_bytes() == wanted && !usual.ends_with('.')) =>
         {
             return Ok(Some(find_in_any_case(text, wanted, place, meter)?));
         }
@@ -83,9 +99,16 @@ pub fn has<'a>(
             true
         }
         (Marked(_, mark), _) if has_in_other_form(text, mark, wanted, place, meter)? => true,
+        (Marked(_, Mark::Domain), Value::Spelled(Spelled { domain: Some(asked), .. }))
+            if asked.is_in(text, place, meter)? =>
+        {
+            true
+        }
         (_, Value::Spelled(literal)) if has_other_spelling(text, literal, place, meter)? => true,
         (Marked(_, Mark::CutName), _) if place != Place::Start => return Err(CUT_NAME),
-        (Value::Text(_), Value::Spelled(literal)) => differs_in_case(literal, text, place, meter)?,
+        (Value::Text(_), Value::Spelled(literal)) => {
+            is_in_as_a_domain(literal, text, place, meter)?
+        }
         _ => false,
     }))
 }
@@ -100,14 +123,52 @@ fn has_in_each_reading<'a>(
     version::in_each_reading(all, &|it| Ok(has(it, part, place, meter)? == Some(true)))
 }
 
-/// Fails if only its case keeps `literal` from being found, and both may be domains. Else it is false.
+#[cold]
+fn has_unless_cut<'a>(
+    name: &'a [u8],
+    part: Value<'a>,
+    place: Place,
+    meter: &Meter,
+) -> Outcome<'a, Option<bool>> {
+    let is_found = has(Value::Text(name), part, place, meter)? == Some(true);
+    Ok(Some(is_found || runs_on(name, part.text().unwrap_or_default(), place)?))
+}
+
+/// Fails if `part` would run on from the end of a name that may be cut. Else it is false.
+fn runs_on(name: &[u8], part: &[u8], place: Place) -> Outcome<'static, bool> {
+    let skipped = match place {
+        Place::Whole | Place::Start => 0,
+        Place::End | Place::Anywhere => KEPT_NAME_BYTES - LEAST_OVERLAP,
+    };
+    let mut ends = (0..=skipped).filter_map(|at| name.get(at..));
+    if ends.any(|it| part.len() > it.len() && part.starts_with(it)) {
+        Err(CUT_NAME)
+    } else {
+        Ok(false)
+    }
+}
+
+/// Whether `literal` is found if both are read as domains. It fails where they may be files' names.
 #[inline]
-fn differs_in_case(
+fn is_in_as_a_domain(
     literal: &Spelled,
     text: &[u8],
     place: Place,
     meter: &Meter,
 ) -> Outcome<'static, bool> {
+    let is_respelled = |it: &&AskedDomain| match place {
+        Place::Whole => {
+            it.is_respelled && literal.meaning.is_none() && !literal.text.starts_with('.')
+        }
+        Place::End => it.is_respelled,
+        Place::Start | Place::Anywhere => false,
+    };
+    if let Some(asked) = literal.domain.as_ref().filter(is_respelled)
+        && asked.is_in(text, place, meter)?
+    {
+        let is_certain = matches!(literal.parts[..], [Part::AnyCase(_), ..]);
+        return if is_certain { Ok(true) } else { Err(DOMAIN_OR_FILE) };
+    }
     let is_in_doubt = literal.may_be_a_domain
         && text.len() <= spelling::MAX_BYTES
         && find_in_any_case(text, literal.text.as_bytes(), place, meter)?
@@ -149,6 +210,12 @@ fn is_also_known_as<'a>(value: Value<'a>, other: Value<'a>, meter: &Meter) -> Ou
         // A version such as 1.2.3.4 is no address.
         Value::Spelled(_) if matches!(other, Marked(_, Mark::Version(_))) => Ok(false),
         Value::Spelled(literal) => covers(literal, asked, meter),
+        Marked(name, Mark::Domain)
+            if let Value::Spelled(Spelled { domain: Some(asked), .. }) = other
+                && asked.is_in(name, Place::Whole, meter)? =>
+        {
+            Ok(true)
+        }
         _ if let Some(all) = version::readings_in(value) => {
             version::in_each_reading(all, &|it| equal(it, other, meter))
         }
@@ -187,7 +254,7 @@ fn has_in_other_form(
         (Mark::CutName, Place::Whole | Place::Start) => {
             Ok(cut(part) == text.strip_suffix(HALF_A_LETTER).unwrap_or(text))
         }
-        (Mark::AnyCase, Place::Whole) => find_in_any_case(text, part, place, meter),
+        (Mark::AnyCase | Mark::Domain, Place::Whole) => find_in_any_case(text, part, place, meter),
         (Mark::System, Place::Whole) => Ok(find_in_any_case(text, part, place, meter)?
             || near_names::check_system(text, part, meter).map(|()| false)?),
         (Mark::Program, Place::Whole) => {

@@ -55,7 +55,7 @@ fn a_slip_is_refused_or_warned_of_in_every_list_and_behind_filter_and_map() {
         assert!(refuse_slips(refused).unwrap_err().message.contains("never equals"), "{refused}");
     }
     for (question, warnings) in [
-        ("patch == 7.2 || osquery.q.exists(r, r.uid == 0)", 2),
+        ("patch == 7.2 || osquery.q.exists(r, r.uid == 0)", 1),
         ("processes.exists(p, p.uid in [0, 'S-1-5-18'] || p.sha256 == '' || p.name == '0')", 0),
         ("'users' in osquery && processes.exists(p, 'sha256' in p)", 0),
         ("local_users.exists(u, 'sudo' in u.groups) && kernel_upstream < '6.1.80'", 0),
@@ -571,5 +571,128 @@ fn a_slip_is_refused_through_the_lists_and_maps_that_a_question_builds() {
         &format!("[os]{fan_out}.exists(o, has(o.id))"),
     ] {
         assert_eq!(refuse_slips(question), Ok(()), "{question}");
+    }
+}
+
+#[test]
+fn a_long_name_is_not_denied_whichever_columns_osquery_selects() {
+    let cut = "kinsing-watchdo";
+    let tables = json!({
+        "by_path": [{"name": cut, "path": "/tmp/kinsing-watchdog"}],
+        "by_command": [{"name": cut, "cmdline": "idle"}],
+        "alone": [{"name": cut}],
+        "renamed": [{"pid": "7", "name": "sh", "parent_name": cut}],
+        "debs": [{"name": "ca-certificates", "version": "20230311"}],
+    });
+    check(
+        json!({"osquery": tables}),
+        &[
+            ("osquery.by_path[0].name == 'kinsing-watchdog'", YES),
+            ("osquery.by_command[0].name == 'kinsing-watchdog'", YES),
+            ("osquery.by_path[0].name.endsWith('dog')", FAILS),
+            ("osquery.alone[0].name == 'kinsing-watchdog'", FAILS),
+            ("osquery.alone[0].name.contains('watchdog')", FAILS),
+            ("osquery.renamed[0].parent_name in ['a', 'kinsing-watchdog']", FAILS),
+            ("osquery.alone[0].name.contains('watch')", YES),
+            ("osquery.alone.exists(r, r.name == 'kinsing' || r.name.contains('xmrig'))", NO),
+            ("osquery.debs[0].name == 'ca-certificates-java'", NO),
+        ],
+    );
+}
+
+#[test]
+fn a_number_that_osquery_logs_as_text_is_that_number_too() {
+    let row = json!({"port": "4444", "on_disk": "0", "dns_queries": "2", "pin": ""});
+    check(
+        json!({"osquery": {"q": [row]}, "ports": [4444], "own": "2"}),
+        &[
+            ("osquery.q.exists(r, r.port == 4444 && 4444 == r.port && r.port == '4444')", YES),
+            ("osquery.q.exists(r, r.port in [22, 4444] && r.port in ports && r.port > 999)", YES),
+            ("osquery.q.exists(r, r.on_disk == false && r.dns_queries == 2)", YES),
+            ("osquery.q.exists(r, int(r.port) == 4444 && r.port.startsWith('44'))", YES),
+            ("osquery.q.exists(r, r.port != 4444 || 5000 < r.port || r.pin == 0)", NO),
+            ("own == 2", NO),
+        ],
+    );
+}
+
+#[test]
+fn a_hosts_time_is_compared_as_a_time() {
+    let process = json!({"name": "a", "started_at": "2027-01-10T17:00:00.25Z"});
+    check(
+        json!({"booted_at": "2027-01-10T17:00:00Z", "processes": [process]}),
+        &[
+            (
+                "booted_at > '2027-01-11T01:00:00+09:00' && '2027-01-10T13:00:00-05:00' > booted_at",
+                YES,
+            ),
+            ("booted_at == '2027-01-11T02:00:00+09:00' && booted_at != ''", YES),
+            ("booted_at == timestamp('2027-01-10T17:00:00Z')", YES),
+            ("processes[0].started_at > booted_at && booted_at.startsWith('2027-01')", YES),
+            (
+                "booted_at > '2027' && booted_at > '2027-01-10' && booted_at < '2027-01-10 17:01'",
+                YES,
+            ),
+            ("booted_at > '2027-01-10T17:00:00Z' || booted_at < '2027-01-10T16:59Z'", NO),
+            ("booted_at == '2027-01-10'", FAILS),
+            ("booted_at > 'yesterday'", FAILS),
+            ("booted_at < '11/01/2027'", FAILS),
+        ],
+    );
+}
+
+#[test]
+fn against_a_domain_a_text_is_read_as_one_whatever_its_ending() {
+    for ending in ["com", "pl", "app", "zip", "lan"] {
+        let name = format!("sklep.xn--bcher-kva.{ending}");
+        let cases = [
+            ("D == 'sklep.xn--bcher-kva.E.' && D in ['Sklep.Bücher.E']", YES),
+            (
+                "D.endsWith('.bücher.E') && D.endsWith('.xn--bcher-kva.E.') && D.endsWith('.E.')",
+                YES,
+            ),
+            ("D.contains('büch') && D.startsWith('sklep.bücher.') && D.contains('bücher.E.')", YES),
+            ("D == '*.bücher.E' && D == '*.sklep.bücher.E' && D.endsWith('*.bücher.E')", YES),
+            ("D == 'hxxps://sklep.bücher[.]E/a?b' && D == 'sklep.bücher.E:443'", YES),
+            ("D == 'bücher.E' || D == '*.cher.E' || D == 'https://bücher.E/'", NO),
+            ("D.endsWith('.sklep.bücher.E.') || D.contains('.E.')", NO),
+            ("D.startsWith('sklep.bücher.E.') || D.contains('sklep/')", NO),
+        ];
+        for domain in [name.clone(), name + ".", format!("sklep.bücher.{ending}")] {
+            // A search finds the very letters of a host's text too.
+            let cases = if domain.ends_with('.') { &cases[..6] } else { &cases[..] };
+            for (case, verdict) in cases {
+                let question =
+                    case.replace('D', "last_domain").replace(".E", &format!(".{ending}"));
+                check(
+                    json!({"last_domain": domain}),
+                    &[(&question.replace("]E", &format!("]{ending}")), *verdict)],
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_text_that_may_be_a_domain_does_not_deny_its_other_spellings() {
+    check(
+        json!({"a": "www.bad.com", "b": "www.bad.pl", "c": "xn--bcher-kva.pl"}),
+        &[
+            ("a.endsWith('.bad.com.')", YES),
+            ("b == 'www.bad.pl.'", FAILS),
+            ("b.endsWith('.bad.pl.')", FAILS),
+            ("c == 'bücher.pl'", FAILS),
+            ("a.contains('.com.') || a == '*.bad.com' || a == 'https://www.bad.com/'", NO),
+        ],
+    );
+}
+
+#[test]
+fn a_number_that_json_lacks_is_not_given_as_null() {
+    let host = Host::new("h", "s", "r", Default::default());
+    for expression in ["1.0 / 0.0", "0.0 / 0.0", "[1.0, -1.0 / 0.0]", "{'a': 1e308 * 10.0}"] {
+        let question = Question::compile(expression).unwrap();
+        assert!(question.value_as_json(&host, 99).is_err(), "{expression}");
+        assert!(question.known_as_json(&host, &[], 99).is_err(), "{expression}");
     }
 }

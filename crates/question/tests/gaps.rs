@@ -104,3 +104,17 @@ fn a_signature_is_denied_only_by_a_host_that_has_its_source() {
         &["'sid:8' in signatures || 'Miner' in signatures"],
     );
 }
+
+#[test]
+fn a_value_that_holds_a_list_with_a_gap_is_not_given_as_whole() {
+    let value = |it| Question::compile(it).unwrap().known_as_json(&host(&with_gaps()), &[], 99);
+    for holder in
+        ["osquery", "[osquery]", "{'a': [osquery]}", "[1].map(n, osquery)", "[osquery][0]"]
+    {
+        assert_eq!(value(holder), Err(EvalError::Incomplete("lost".into())), "{holder}");
+    }
+    for (part, json) in [("[osquery][0].whole", r#"[{"n":1}]"#), ("size(osquery)", "3")] {
+        assert_eq!(value(part), Ok((json.into(), false)), "{part}");
+    }
+    check(with_gaps(), "lost", None, &["osquery == {}", "[osquery] != [{}]"]);
+}

@@ -5,12 +5,15 @@ use std::sync::Arc;
 use serde_json::{Value, json};
 use tallyproof_question::{Cell, Covered, EvalError, Host, Question, Record, Rows};
 
+const MEMBERS: [&str; 7] =
+    ["command", "last_seen", "name", "name_is_cut", "parent_name", "parent_name_is_cut", "times"];
+
 struct Kept(Value, Covered);
 
 impl Record for Kept {
     fn read(&self, list: &str, _: Option<u32>, rows: &mut Rows<'_>) -> Covered {
         for entry in self.0[list].as_array().into_iter().flatten() {
-            rows.push(&["command", "name", "times"].map(|it| (it, entry.get(it).map(Cell::Json))));
+            rows.push(&MEMBERS.map(|it| (it, entry.get(it).map(Cell::Json))));
         }
         if list == "domains" && self.1 != Covered::Nothing { Covered::All } else { self.1.clone() }
     }
@@ -139,4 +142,30 @@ fn reading_deleted_libraries_keeps_long_names_cut_names_and_those_on_windows() {
         let host = plain.with_record(Arc::new(Kept(json!({}), Covered::Nothing)));
         assert_eq!(question.evaluate(&question.during(&host, None)).ok(), Some(true), "{facts}");
     }
+}
+
+#[test]
+fn a_cut_name_is_not_taken_for_the_whole_though_the_question_reads_only_the_name() {
+    let process = json!({"name": "crypto-night-wo", "name_is_cut": true,
+        "parent_name": "php-fpm-storefr", "parent_name_is_cut": true});
+    let record = Kept(json!({"processes": [process]}), Covered::All);
+    let host = host(json!({})).with_record(Arc::new(record));
+    for (test, expected) in [
+        ("p.name == 'crypto-night-worker'", Some("true")),
+        ("p['parent_name'] == 'php-fpm-storefront'", Some("true")),
+        ("p.parent_name.contains('storefront')", None),
+        ("p.name == 'crypto' || p.parent_name == 'php-fpm'", Some("false")),
+    ] {
+        let found = value(&format!("seen.processes.exists(p, {test})"), &host);
+        assert_eq!(found.ok().as_deref(), expected, "{test}");
+    }
+}
+
+#[test]
+fn the_records_domains_and_times_are_read_in_any_spelling() {
+    let domain = json!({"name": "www.bad.pl", "last_seen": "2027-01-10T17:00:00Z"});
+    let record = Kept(json!({"domains": [domain]}), Covered::All);
+    let host = host(json!({})).with_record(Arc::new(record));
+    let test = "d.name == 'www.bad.pl.' && d.last_seen > '2027-01-11T01:00:00+09:00'";
+    assert_eq!(value(&format!("seen.domains.exists(d, {test})"), &host).unwrap(), "true");
 }

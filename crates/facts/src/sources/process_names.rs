@@ -1,6 +1,7 @@
 //! Restores the part of a process's name that Linux cut.
 
 use serde_json::Value;
+use tallyproof_question::PROCESS_COLUMNS;
 
 /// The kernel keeps this much of a name.
 pub const NAME_BYTES: usize = 15;
@@ -17,7 +18,8 @@ const TITLES: [&str; 6] = [
 /// Gives a process in osquery's rows its whole name, if its other columns show that.
 pub fn complete_row(mut row: Value) -> Value {
     let text = |column| row.get(column).and_then(Value::as_str);
-    let name = text("name").filter(|it| it.len() == NAME_BYTES && row.get("pid").is_some());
+    let is_process = PROCESS_COLUMNS.iter().any(|it| row.get(it).is_some());
+    let name = text("name").filter(|it| it.len() == NAME_BYTES && is_process);
     let Some(name) = name.filter(|_| cfg!(unix)) else { return row };
     let (command, path) = (text("cmdline"), text("path"));
     let is_kernels_child = row.get("parent").is_some_and(|it| it == "2" || it == 2);
@@ -45,20 +47,21 @@ pub fn completed(
     let file_name =
         |path: &str| path.rsplit('/').next().filter(|it| it.starts_with(start)).map(str::to_owned);
     // A script comes after its interpreter, which may have one option.
-    let named = arguments.split('\0').take(3).find_map(file_name);
-    // A process may overwrite its arguments with one line, and those are sensitive. So a space in
-    // such a line may end the name, or be part of it.
+    let named = arguments.split('\0').take(3).find_map(|it| Some((it, file_name(it)?)));
+    let (argument, named) = named.unwrap_or_default();
+    // A process may overwrite its arguments with a title that holds them, and they are sensitive.
+    // So what follows a space is taken only from a path that is one argument among several.
     let is_one_line = !arguments.trim_end_matches('\0').contains('\0');
-    let words = named.as_ref().and_then(|it| it[start.len()..].split_once(' '));
-    let (rest, after) = match words {
-        Some(words) if is_one_line => words,
-        None if named.is_none() => ("", ""),
-        _ => return named,
-    };
-    let ends_there = after.starts_with('-') || rest.ends_with(':');
+    let is_path = !is_one_line && argument.starts_with(['/', '.']);
+    if !named.is_empty() && (is_path || !named.contains(' ')) {
+        return Some(named);
+    }
+    let first_word = named.split_once(' ').filter(|(word, after)| {
+        word.starts_with(start) && (after.starts_with('-') || word.ends_with(':'))
+    });
     let program = program().and_then(|it| file_name(it.trim_end_matches(" (deleted)")));
     let title = || TITLES.into_iter().find(|it| it.starts_with(name)).map(str::to_owned);
-    program.or_else(|| ends_there.then(|| format!("{start}{rest}"))).or_else(title)
+    program.or_else(|| first_word.map(|it| it.0.into())).or_else(title)
 }
 
 #[cfg(test)]
@@ -79,10 +82,25 @@ mod tests {
             ("idle\0", Some("/opt/Fresh Lane Checkout Service (deleted)"), Some(whole)),
             ("Fresh Lane Checkout Service pin 1234\0\0\0", Some(whole), Some(whole)),
             ("Fresh Lane Checkout Service pin 1234\0\0\0", None, None),
-            ("Fresh Lane Checkout --pin=1234\0", None, Some("Fresh Lane Checkout")),
+            ("Fresh Lane Checkout --pin=1234\0", None, None),
         ] {
             let name = completed(cut, arguments, || program.map(Into::into));
             assert_eq!(name.as_deref(), expected, "{arguments}");
+        }
+    }
+
+    #[test]
+    fn a_title_that_was_cut_within_an_argument_stays_cut() {
+        for (title, expected) in [
+            ("sync --password=SECRET", None),
+            ("sync --password=SECRET -v", None),
+            ("sync pin 1234567890", None),
+            ("inventory-sync-agent --password=SECRET", Some("inventory-sync-agent")),
+        ] {
+            for rest in ["", "\0\0", "\0left over\0"] {
+                let name = completed(&title[..NAME_BYTES], &format!("{title}{rest}"), || None);
+                assert_eq!(name.as_deref(), expected, "{title}{rest}");
+            }
         }
     }
 }

@@ -48,6 +48,7 @@ impl Pinned {
         };
         let lists = names.into_iter().map(|name| super::rows::named(ledger, name).map_err(refuse));
         let lists = lists.collect::<Result<Vec<_>, _>>()?;
+        questions.iter().try_for_each(|it| refuse_other_hashes(it, &lists))?;
         let doubt =
             |it: ListUse<'_>| misfit(it.member?, lists.iter().find(|list| list.name == it.list)?);
         let doubts =
@@ -79,6 +80,27 @@ impl Pinned {
                 it.published_at
             )
         })
+    }
+}
+
+/// Refuses a question that only looks for a SHA-256 in lists that have none. One that asks anything
+/// else too can still find hosts, and gets a warning.
+fn refuse_other_hashes(question: &Question, lists: &[PublishedList]) -> Result<(), Refusal> {
+    let is_in_vain = |it: &ListUse<'_>| {
+        let lacks_any = |list: &PublishedList| list.size > 0 && list.other_hashes == list.size;
+        it.member == Some("sha256")
+            && lists.iter().any(|list| list.name == it.list && lacks_any(list))
+    };
+    let uses = question.list_uses();
+    match uses.first() {
+        Some(first) if uses.iter().all(is_in_vain) && question.facts().count() == 1 => {
+            Err(Refusal::bad_request(format!(
+                "`{}` has no SHA-256, and hosts keep no other hash of their programs; scan for its \
+                 entries with `tallyproof indicator publish --hashes`",
+                written_name(first.list)
+            )))
+        }
+        _ => Ok(()),
     }
 }
 

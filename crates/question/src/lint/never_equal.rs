@@ -241,11 +241,6 @@ fn doubt(part: &Part, sought: Sought<'_>) -> Option<String> {
              counts as failed."
                 .into(),
         ),
-        (Shape::Column, LiteralValue::Int(number)) => Some(format!(
-            "osquery's columns are text by default, which never equals `{}`. Put `int(...)` around \
-             the column.",
-            number.inner()
-        )),
         (Shape::Any | Shape::Column, LiteralValue::Double(number)) => Some(format!(
             "`{:?}` is a number, and never equals text. If it is a version, put it in quotes.",
             number.inner()

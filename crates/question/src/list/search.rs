@@ -127,7 +127,7 @@ fn starts_of_keys(value: Value<'_>, text: &str) -> Vec<String> {
     match value {
         // Versions that are equal need have no letter in common.
         Value::Version(..) | Value::Marked(_, Mark::Version(_)) => starts.push(String::new()),
-        Value::Marked(_, Mark::LongName | Mark::CutName) => {
+        Value::Marked(_, Mark::LongName | Mark::CutName | Mark::MaybeCutName) => {
             let cut = String::from_utf8_lossy(texts::cut(text.as_bytes()));
             starts.push(cut.trim().trim_end_matches('.').to_lowercase());
         }
@@ -141,6 +141,9 @@ fn starts_of_keys(value: Value<'_>, text: &str) -> Vec<String> {
         }
         Value::Marked(_, Mark::Library(Ecosystem::PyPI)) => {
             starts.extend(text.split_once(['-', '_', '.']).map(|it| it.0.to_lowercase()));
+        }
+        Value::Marked(_, Mark::Domain) => {
+            starts.extend(spelling::domain_in_own_alphabet(text).map(|it| whole(&it)))
         }
         Value::Marked(_, Mark::Program) => {
             starts.extend(text.rsplit_once('.').map(|it| whole(it.0)))

@@ -192,3 +192,20 @@ fn an_advisorys_monitor_asks_about_a_kind_that_its_publisher_adds_and_nobody_els
         true
     });
 }
+
+#[test]
+fn a_search_for_a_sha256_in_a_list_that_has_none_is_refused() {
+    let rig = Rig::start(3, 1, 1);
+    let (md5, sha256) = ("1".repeat(32), "2".repeat(64));
+    for (name, entries) in [("old", vec![&md5]), ("both", vec![&md5, &sha256])] {
+        let list = json!({"kind": "hashes", "entries": entries});
+        assert_eq!(rig.client.put(&format!("/v1/lists/{name}"), &list).unwrap().status, 201);
+    }
+    let search = |list| format!("processes.exists(p, p.sha256 in lists.{list})");
+    assert!(rig.refusal(&["ask", &search("old")]).contains("has no SHA-256"));
+    for question in [search("both"), search("old") + " || 4444 in ports"] {
+        eventually("it is asked, with a warning", || {
+            rig.ask(&question).1["warnings"].to_string().contains("cannot equal 1 of")
+        });
+    }
+}
