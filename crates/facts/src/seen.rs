@@ -2,6 +2,8 @@
 //! the files that `tallyproof-recorder` keeps, the list of libraries, processes' deleted ones, and
 //! containers' packages.
 
+mod open_connections;
+
 use std::collections::BTreeSet;
 use std::fmt::from_fn;
 use std::path::PathBuf;
@@ -13,6 +15,7 @@ use serde_json::Value;
 use tallyproof_history::{Cause, Direction, Gap, Kind, Moment, Reading, Sighting, Tally};
 use tallyproof_question::{Cell, Container, Covered, DELETED_LIBRARIES, Record, Rows};
 
+use self::open_connections::{OpenConnections, key};
 use crate::patient::Patient;
 use crate::platform::{containers, deleted_libraries};
 use crate::{Config, Libraries};
@@ -27,6 +30,7 @@ pub fn record(config: &Config, libraries: Option<Arc<Libraries>>) -> Arc<dyn Rec
         containers: Patient::default(),
         directory: config.history.clone(),
         disk: Patient::default(),
+        open: OpenConnections::new(config),
         libraries,
     })
 }
@@ -38,6 +42,7 @@ struct Recorded {
     containers: Patient<Vec<Container>>,
     directory: PathBuf,
     disk: Patient<Reading>,
+    open: OpenConnections,
     libraries: Option<Arc<Libraries>>,
 }
 
@@ -64,13 +69,19 @@ impl Record for Recorded {
 
     fn read(&self, list: &str, since_s: Option<u32>, rows: &mut Rows<'_>) -> Covered {
         let kind = Kind::ALL.into_iter().find(|it| it.name() == list);
+        let mut unlisted = None;
         let mut visit = |kind| {
             let (now, directory) = (Moment::now()?, self.directory.clone());
             let reading = self.disk.wait_for(move || Reading::take(&directory, kind))?;
-            Ok(reading.visit(since_s, now, |it, tally| push(it, tally, rows)))
+            if kind != Kind::Connections {
+                return Ok(reading.visit(since_s, now, |it, tally| push(it, tally, rows)));
+            }
+            let gap;
+            (gap, unlisted) = self.push_connections(&reading, since_s, now, rows);
+            Ok(gap)
         };
         match kind.ok_or(io::ErrorKind::NotFound.into()).and_then(&mut visit) {
-            Ok(None) => Covered::All,
+            Ok(None) => unlisted.map_or(Covered::All, Covered::Part),
             Ok(Some(Gap { cause: Cause::BeforeTheRecord, until })) => {
                 Covered::Part(format!("the record goes back only to {}", time(until)))
             }
@@ -82,6 +93,46 @@ impl Record for Recorded {
             }
             Err(error) => Covered::Part(format!("the record cannot be read: {error}")),
         }
+    }
+}
+
+impl Recorded {
+    /// Those of the record, and those that were open and sent nothing. It gives the gap in each.
+    fn push_connections(
+        &self,
+        reading: &Reading,
+        since_s: Option<u32>,
+        now: Moment,
+        rows: &mut Rows<'_>,
+    ) -> (Option<Gap>, Option<String>) {
+        let (mut quiet, open_at, unlisted) = match self.open.during(since_s, now) {
+            Ok(it) => {
+                let at = Moment { booted_at: now.booted_at, ..it.at }.time();
+                (it.connections.clone(), at, it.gap.map(String::from))
+            }
+            Err(why) => {
+                (<_>::default(), 0, Some(format!("its open connections cannot be listed: {why}")))
+            }
+        };
+        let gap = reading.visit(since_s, now, |sighting, tally| {
+            if let Sighting::Connection(it) = sighting {
+                quiet.remove(&key(&it));
+            }
+            push(sighting, tally, rows);
+        });
+        // An entry's times cover its whole life.
+        if !quiet.is_empty() && since_s.is_some() {
+            reading.visit(None, now, |sighting, tally| {
+                if matches!(sighting, Sighting::Connection(it) if quiet.remove(&key(&it)).is_some())
+                {
+                    push(sighting, Tally { last: open_at, ..tally }, rows);
+                }
+            });
+        }
+        for connection in quiet.into_values() {
+            push(Sighting::Connection(connection), Tally::under_way(open_at), rows);
+        }
+        (gap, unlisted)
     }
 }
 
