@@ -9,6 +9,7 @@ use zerocopy::FromBytes;
 
 use crate::lookups::{self, Lookups};
 use crate::program::{self, FileVersion, Program, Run};
+use crate::scripts;
 
 const PATH_IS_CUT: u32 = 1;
 const DATA_IS_CUT: u32 = 2;
@@ -18,7 +19,8 @@ const STREAM: u32 = 16;
 
 /// Its times are milliseconds since boot.
 pub enum Event {
-    Ran(Run),
+    /// With its script, if the program is an interpreter that a script's first line names.
+    Ran(Run, Option<String>),
     Sent(Connection, Tally),
     LookedUp(Lookups, i64),
 }
@@ -59,7 +61,7 @@ impl Event {
     pub fn parse(bytes: &[u8]) -> Option<Self> {
         let (head, rest) = Head::read_from_prefix(bytes).ok()?;
         match head.kind {
-            0 => head.run(rest).map(Self::Ran),
+            0 => head.ran(rest),
             1 => Some(head.sent(&Flow::read_from_prefix(rest).ok()?.0)),
             2 => head.looked_up(rest),
             _ => None,
@@ -76,7 +78,7 @@ impl Head {
         self.since_boot_ns / 1_000_000
     }
 
-    fn run(&self, bytes: &[u8]) -> Option<Run> {
+    fn ran(&self, bytes: &[u8]) -> Option<Event> {
         let (exec, rest) = Exec::read_from_prefix(bytes).ok()?;
         let (called, rest) = rest.split_at_checked(exec.called_bytes as usize)?;
         let (parts, arguments) = rest.split_at_checked(exec.path_bytes as usize)?;
@@ -103,7 +105,16 @@ impl Head {
             size: exec.size,
             changed: (exec.changed_s, exec.changed_ns.into()),
         };
-        Some(Run { program, pid: exec.pid, file: Some(file), seen: Tally::started(self.at()) })
+        // The kernel gives an interpreter the very name by which the script was called.
+        let called = called.trim_end_matches('\0');
+        let is_another_file = parts.split('\0').next() != Some(scripts::file_name(called));
+        let script =
+            scripts::among(arguments, |it| is_another_file && !it.is_empty() && it == called);
+        let seen = Tally::started(self.at());
+        Some(Event::Ran(
+            Run { program, pid: exec.pid, file: Some(file), way_to_file: None, seen },
+            script,
+        ))
     }
 
     fn sent(&self, flow: &Flow) -> Event {

@@ -73,6 +73,7 @@ struct Job {
     exe: PathBuf,
     /// The process's own program, unless it had already ended.
     held: Option<File>,
+    way_to_file: Option<PathBuf>,
     path: Option<PathBuf>,
     earlier: Option<Reading>,
     mounts: u32,
@@ -98,7 +99,7 @@ impl Hashes {
     pub fn record(&mut self, run: Run, log: &mut Log) {
         let earlier = run.file.and_then(|it| self.known.get(&it)).copied();
         let known = earlier.filter(|it| self.holds_for(it.holds, &run)).map(|it| it.sha256);
-        let Run { program, pid, file, seen } = run;
+        let Run { program, pid, file, way_to_file, seen } = run;
         log.add(&program.sighting(known), seen);
         let Some(version) = file.filter(|_| known.is_none()) else { return };
         self.known.remove(&version);
@@ -113,7 +114,8 @@ impl Hashes {
             Entry::Vacant(room) => {
                 let (exe, path) = (exe_of(pid), program.path.as_ref().map(Into::into));
                 let (held, mounts) = (hold(&exe), self.mounts.changes());
-                let job = Job { version, exe: exe.clone(), held, path, earlier, mounts };
+                let job =
+                    Job { version, exe: exe.clone(), held, way_to_file, path, earlier, mounts };
                 self.hasher.add(version, version.device, move |reader| job.hash(reader));
                 room.insert(Waiting { exe, has_started_again: false, runs: HashMap::new() })
             }
@@ -178,7 +180,8 @@ impl Mounts {
 
 impl Job {
     fn hash(&self, reader: &Reader) -> Option<Hashed> {
-        let by_path = || self.hash_if_same(&hold(self.path.as_ref()?)?, reader);
+        let mut paths = self.way_to_file.iter().chain(&self.path);
+        let by_path = || paths.find_map(|it| self.hash_if_same(&hold(it)?, reader));
         self.held.as_ref().and_then(|it| self.hash_if_same(it, reader)).or_else(by_path)
     }
 
@@ -227,7 +230,7 @@ fn exe_of(pid: u32) -> PathBuf {
 }
 
 /// Refers to a file without opening it, which could block, or set off a device.
-fn hold(path: &Path) -> Option<File> {
+pub fn hold(path: &Path) -> Option<File> {
     File::options().read(true).custom_flags(O_PATH).open(path).ok()
 }
 

@@ -10,6 +10,7 @@ mod lookups;
 mod program;
 mod recorder;
 mod running;
+mod scripts;
 mod strays;
 
 use std::fs::{self, File};

@@ -1,5 +1,7 @@
 //! One run of a program, as an event or `/proc` tells of it.
 
+use std::path::PathBuf;
+
 use tallyproof_history::{Parent, Process, Sighting, Tally};
 use tallyproof_indicators::stamps::Stamp;
 
@@ -7,15 +9,18 @@ use tallyproof_indicators::stamps::Stamp;
 pub const MAX_COMMAND_BYTES: usize = 16 << 10;
 const KEPT_NAME_BYTES: usize = 15;
 
+#[derive(Clone)]
 pub struct Run {
     pub program: Program,
     pub pid: u32,
     pub file: Option<FileVersion>,
+    /// Where that is, if it is not the process's own program.
+    pub way_to_file: Option<PathBuf>,
     /// In milliseconds since boot.
     pub seen: Tally,
 }
 
-#[derive(Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Program {
     pub name: String,
     pub name_is_cut: bool,

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::path::Path;
-use std::sync::mpsc::Receiver;
+use std::sync::mpsc::{Receiver, SyncSender, TrySendError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -13,6 +13,7 @@ use crate::events::Event;
 use crate::hashes::Hashes;
 use crate::kernel::Kernel;
 use crate::running::{self, Found};
+use crate::scripts::Started;
 
 /// How often the logs may be written.
 const TURN: Duration = Duration::from_millis(250);
@@ -29,6 +30,9 @@ pub struct Recorder {
     kernel: Kernel,
     hashes: Hashes,
     running: Receiver<Found>,
+    scripts: SyncSender<Started>,
+    /// How many of those have yet to come back.
+    scripts_sought: usize,
     /// When the last whole look at the running programs began. This clock stops while they are suspended.
     looked_at: Option<Instant>,
     /// The last turn, by that clock and in milliseconds since boot, which count sleep.
@@ -55,10 +59,13 @@ impl Recorder {
             Log::open(dir, (kind, kind.max_bytes()), started, now)
                 .with_context(|| format!("cannot read {}", dir.join(kind.name()).display()))
         });
+        let (scripts, running) = running::watch(cgroup)?;
         Ok(Self {
             kernel,
             hashes: Hashes::start()?,
-            running: running::watch(cgroup)?,
+            running,
+            scripts,
+            scripts_sought: 0,
             looked_at: None,
             caught_up_at: (Instant::now(), Moment::now()?.since_boot_ms),
             may_lose_sockets: cgroup::may_lose_sockets(),
@@ -87,12 +94,12 @@ impl Recorder {
 
     pub fn stop(mut self, occasion: Occasion) -> Result<()> {
         for _ in 0..LAST_TURNS {
-            if self.hashes.is_busy() || self.looked_at.is_none() {
+            if self.hashes.is_busy() || self.scripts_sought > 0 || self.looked_at.is_none() {
                 self.turn()?;
             }
         }
         let now = self.catch_up()?;
-        if self.looked_at.is_none() {
+        if self.looked_at.is_none() || self.scripts_sought > 0 {
             self.logs[Kind::Processes as usize].add_gap(Cause::OutOfSight, now.since_boot_ms);
         }
         let closed = self.logs.map(|log| log.close(occasion, now));
@@ -118,6 +125,10 @@ impl Recorder {
         for found in self.running.try_iter() {
             match found {
                 Found::Run(run) => self.hashes.record(run, processes),
+                Found::Script(run) => {
+                    self.scripts_sought -= 1;
+                    self.hashes.record(run, processes);
+                }
                 Found::All(began) => {
                     self.looked_at = Some(began);
                     self.may_lose_sockets |= cgroup::may_lose_sockets();
@@ -142,7 +153,19 @@ impl Recorder {
         for _ in 0..RING_EVENTS {
             match self.kernel.next_event()? {
                 None => break,
-                Some(Event::Ran(run)) => self.hashes.record(run, processes),
+                Some(Event::Ran(run, script)) => {
+                    let since_boot_ms = run.seen.first;
+                    let started =
+                        script.map(|script| Started { run: run.clone(), script, since_boot_ms });
+                    match started.map(|it| self.scripts.try_send(it)) {
+                        None => {}
+                        Some(Ok(())) => self.scripts_sought += 1,
+                        Some(Err(TrySendError::Full(it) | TrySendError::Disconnected(it))) => {
+                            self.hashes.record(it.without_a_file(), processes);
+                        }
+                    }
+                    self.hashes.record(run, processes);
+                }
                 Some(Event::Sent(it, seen)) => {
                     connections.add(&Sighting::Connection(it), seen);
                     if (it.direction, it.port) == (Direction::Outbound, ENCRYPTED_DNS_PORT) {

@@ -4,7 +4,7 @@
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::PathBuf;
-use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -15,35 +15,56 @@ use tallyproof_indicators::stamps::Stamp;
 
 use crate::cgroup::Cgroup;
 use crate::program::{self, MAX_COMMAND_BYTES, Program, Run};
+use crate::scripts::{self, Scripts, Started};
 
 /// Well within the slack of [`Kind::Processes`](tallyproof_history::Kind).
 const PAUSE: Duration = Duration::from_secs(20);
 
 pub enum Found {
     Run(Run),
+    /// The entry for one that was sent to the thread.
+    Script(Run),
     /// Every process that was running then has been sent, or has ended.
     All(Instant),
 }
 
 /// Looks on a thread of its own, since reading a process's arguments can wait for its memory.
-pub fn watch(cgroup: Cgroup) -> io::Result<Receiver<Found>> {
+/// Between looks it finds the scripts that it is sent, which can wait for a disk.
+pub fn watch(cgroup: Cgroup) -> io::Result<(SyncSender<Started>, Receiver<Found>)> {
     let (sender, receiver) = mpsc::sync_channel(2048);
+    let (to_find, started) = mpsc::sync_channel(512);
+    let mut scripts = Scripts::default();
     thread::Builder::new().name("running".into()).spawn(move || {
         loop {
-            if let Err(error) = look(&cgroup, &sender) {
+            if let Err(error) = look(&cgroup, &mut scripts, &sender) {
                 tracing::warn!("cannot list the running programs: {error}");
             }
-            thread::sleep(PAUSE);
+            let next = Instant::now() + PAUSE;
+            while let Some(left) = next.checked_duration_since(Instant::now()) {
+                match started.recv_timeout(left) {
+                    Ok(it) => _ = sender.send(Found::Script(scripts.run_of(it))),
+                    Err(RecvTimeoutError::Timeout) => {}
+                    Err(RecvTimeoutError::Disconnected) => return,
+                }
+            }
         }
     })?;
-    Ok(receiver)
+    Ok((to_find, receiver))
 }
 
-fn look(cgroup: &Cgroup, sender: &SyncSender<Found>) -> io::Result<()> {
+fn look(cgroup: &Cgroup, scripts: &mut Scripts, sender: &SyncSender<Found>) -> io::Result<()> {
     let (began, now) = (Instant::now(), Moment::now()?);
-    for pid in cgroup.pids()? {
+    let mut pids = cgroup.pids()?;
+    pids.sort_unstable();
+    scripts.forget_all_but(&pids);
+    for pid in pids {
         match read(pid, now.since_boot_ms) {
-            Ok(Some(run)) => _ = sender.send(Found::Run(run)),
+            Ok(Some((run, arguments))) => {
+                if let Some(started) = script_of(&run, &arguments, scripts) {
+                    _ = sender.send(Found::Run(scripts.run_of(started)));
+                }
+                _ = sender.send(Found::Run(run));
+            }
             Ok(None) => {}
             Err(it) if it.kind() == io::ErrorKind::NotFound || it.raw_os_error() == Some(ESRCH) => {
             }
@@ -54,8 +75,22 @@ fn look(cgroup: &Cgroup, sender: &SyncSender<Found>) -> io::Result<()> {
     Ok(())
 }
 
-/// `None` for the kernel's own threads, and for a process that has ended or is starting another program.
-fn read(pid: u32, since_boot_ms: i64) -> io::Result<Option<Run>> {
+/// A script's process has the script's name, which its first argument and its program lack.
+fn script_of(run: &Run, arguments: &[u8], scripts: &Scripts) -> Option<Started> {
+    let Program { name, path, .. } = &run.program;
+    let has_its_name = |it: &str| scripts::file_name(it) == name;
+    let script = match scripts.called_by(run.pid) {
+        Some(called) if let Some(it) = scripts::among(arguments, |it| it == called) => it,
+        _ if name.is_empty() || path.as_deref().is_some_and(has_its_name) => return None,
+        _ => scripts::among(arguments, has_its_name)?,
+    };
+    let ticks = procfs::process::Process::new(run.pid as i32).ok()?.stat().ok()?.starttime;
+    let since_boot_ms = ((ticks + 1) * 1000 / procfs::ticks_per_second()) as i64;
+    Some(Started { run: run.clone(), script, since_boot_ms })
+}
+
+/// The run and its arguments. `None` for the kernel's own threads, and for a process that has ended or is starting another program.
+fn read(pid: u32, since_boot_ms: i64) -> io::Result<Option<(Run, Vec<u8>)>> {
     let has_program = |task: &PathBuf| {
         !fs::read_link(task.join("exe")).is_err_and(|it| it.kind() == io::ErrorKind::NotFound)
     };
@@ -96,5 +131,6 @@ fn read(pid: u32, since_boot_ms: i64) -> io::Result<Option<Run>> {
         uid: effective_uid.parse().map_err(io::Error::other)?,
         command: (arguments.len() <= MAX_COMMAND_BYTES).then(|| program::command(&arguments)),
     };
-    Ok(Some(Run { program, pid, file, seen: Tally::under_way(since_boot_ms) }))
+    let seen = Tally::under_way(since_boot_ms);
+    Ok(Some((Run { program, pid, file, way_to_file: None, seen }, arguments)))
 }

@@ -3,6 +3,7 @@
 mod boots;
 mod hashes;
 mod rig;
+mod scripts;
 mod strays;
 
 use std::fs;
