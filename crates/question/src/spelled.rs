@@ -1,8 +1,7 @@
 //! A text in a question that is more than its letters. It is read once, when the question is
 //! compiled, so that ordinary text costs nothing more to compare.
 
-use crate::spelling::{self, Meaning};
-use crate::texts::domains::AskedDomain;
+use crate::spelling::{self, AskedDomain, Meaning};
 
 #[derive(Debug)]
 pub struct Spelled {

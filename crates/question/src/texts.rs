@@ -1,6 +1,6 @@
 //! Equality and search, for texts that are [marked](crate::marks) or [spelled](crate::spelled).
 
-pub mod domains;
+mod domains;
 pub mod library_names;
 pub mod times;
 
@@ -8,13 +8,12 @@ use std::net::Ipv6Addr;
 
 use memchr::memmem;
 
-use self::domains::AskedDomain;
 use self::library_names::LibraryName;
 use crate::error::{Failure, Outcome};
 use crate::marks::{KEPT_NAME_BYTES, Mark};
 use crate::meter::Meter;
 use crate::spelled::{Edge, Part, Spelled};
-use crate::spelling::{self, Meaning};
+use crate::spelling::{self, AskedDomain, Meaning};
 use crate::value::Value::{self, Marked};
 use crate::{near_names, version};
 

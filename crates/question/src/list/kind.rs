@@ -16,7 +16,7 @@ use utoipa::ToSchema;
 
 use super::Affected;
 use super::table::Key;
-use crate::spelling::{Addresses, Meaning, domain_in_ascii, refang};
+use crate::spelling::{Addresses, Meaning, domain_in_ascii, host_in, refang};
 
 pub const MAX_ENTRY_BYTES: usize = 1024;
 const MAX_DOMAIN_BYTES: usize = 253;
@@ -95,20 +95,6 @@ impl ListKind {
             Self::Hashes | Self::Text | Self::Packages => key == later,
         }
     }
-}
-
-/// The host in a link or before a port, such as `example.com` in `https://me@example.com:8443/a`.
-pub fn host_in(text: &str) -> &str {
-    let is_scheme =
-        |it: &str| it.chars().all(|it| it.is_ascii_alphanumeric() || "+-[]()".contains(it));
-    let rest = text.split_once("://").filter(|it| is_scheme(it.0)).map(|it| it.1);
-    let host = rest.unwrap_or(text).split(['/', '?', '#']).next().unwrap_or_default();
-    // Without a scheme, it is an address for mail, whose domain is no sign of anything.
-    let host = host.rsplit_once('@').filter(|_| rest.is_some()).map_or(host, |it| it.1);
-    let has_port = |(name, port): &(&str, &str)| {
-        port.parse::<u16>().is_ok() && (name.ends_with(']') || !name.contains(':'))
-    };
-    host.rsplit_once(':').filter(has_port).map_or(host, |it| it.0)
 }
 
 fn range_key(text: &str) -> Option<Key> {

@@ -13,11 +13,12 @@ mod search;
 mod table;
 pub(crate) mod uses;
 
-pub use self::kind::{ListKind, MAX_ENTRY_BYTES, host_in};
+pub use self::kind::{ListKind, MAX_ENTRY_BYTES};
 pub use self::packages::{Affected, Bound, Origin};
 use self::table::{Key, Table};
 pub use self::uses::{ListUse, written_name};
 use crate::signature_sources::Sought;
+pub use crate::spelling::host_in;
 
 pub const MAX_ENTRIES: usize = 200_000;
 const FORMAT: u8 = 1;

@@ -21,6 +21,20 @@ pub fn domain_in_ascii(name: &str) -> Cow<'_, str> {
     may_be_a_foreign_domain(name).then(encode).flatten().unwrap_or(name.into())
 }
 
+/// The host in a link or before a port, such as `example.com` in `https://me@example.com:8443/a`.
+pub fn host_in(text: &str) -> &str {
+    let is_scheme =
+        |it: &str| it.chars().all(|it| it.is_ascii_alphanumeric() || "+-[]()".contains(it));
+    let rest = text.split_once("://").filter(|it| is_scheme(it.0)).map(|it| it.1);
+    let host = rest.unwrap_or(text).split(['/', '?', '#']).next().unwrap_or_default();
+    // Without a scheme, it is an address for mail, whose domain is no sign of anything.
+    let host = host.rsplit_once('@').filter(|_| rest.is_some()).map_or(host, |it| it.1);
+    let has_port = |(name, port): &(&str, &str)| {
+        port.parse::<u16>().is_ok() && (name.ends_with(']') || !name.contains(':'))
+    };
+    host.rsplit_once(':').filter(has_port).map_or(host, |it| it.0)
+}
+
 /// The name in its own alphabet, if it has `xn--` labels.
 pub(crate) fn domain_in_own_alphabet(name: &str) -> Option<String> {
     let (decoded, outcome) = name.contains(ENCODED).then(|| idna::domain_to_unicode(name))?;

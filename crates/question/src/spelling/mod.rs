@@ -3,17 +3,19 @@
 //! Nothing here knows of CEL, so whatever else reads such values can use it too.
 
 mod address;
+mod asked;
 mod cve;
 mod domain;
 
 use std::borrow::Cow;
 
 pub use self::address::Addresses;
+pub(crate) use self::asked::AskedDomain;
 pub(crate) use self::cve::cve;
 pub use self::cve::{cves_in, cves_in_field};
 use self::domain::domain;
 pub(crate) use self::domain::{could_be_a_domain, domain_in_own_alphabet, may_be_a_foreign_domain};
-pub use self::domain::{domain_in_ascii, has_real_ending};
+pub use self::domain::{domain_in_ascii, has_real_ending, host_in};
 
 /// No hash, CVE or domain is longer.
 pub(crate) const MAX_BYTES: usize = 512;

@@ -1,63 +1,13 @@
-//! A text in a question, as it is read against a host's text that is known to be a domain.
+//! Looks for a question's text in a host's domain.
 
 use std::borrow::Cow;
 
 use super::{Place, STEPS_PER_BYTE_OF_A_FOREIGN_DOMAIN, find_in_any_case};
 use crate::error::Outcome;
-use crate::list::host_in;
 use crate::meter::Meter;
-use crate::spelling::{self, domain_in_ascii, domain_in_own_alphabet, refang};
-
-/// A domain or a part of one, whatever its ending.
-#[derive(Debug)]
-pub struct AskedDomain {
-    /// As DNS carries it, between two dots.
-    dotted: String,
-    /// Likewise in its own alphabet, in which a part of a label can be found too.
-    own_dotted: Option<String>,
-    /// It was written after `.` or `*.`.
-    with_subdomains: bool,
-    has_final_dot: bool,
-    /// A link, a port or a space came with it, so it is no part of a longer name.
-    is_whole: bool,
-    /// Whether it was written otherwise than DNS carries it, case aside.
-    pub is_unusual: bool,
-    /// Whether even a text that may be no domain is to be compared with it.
-    pub is_respelled: bool,
-}
+use crate::spelling::{self, AskedDomain, domain_in_ascii, domain_in_own_alphabet, refang};
 
 impl AskedDomain {
-    pub fn read(text: &str) -> Option<Self> {
-        let plain = refang(text.trim());
-        let host = host_in(&plain);
-        let bare = host.strip_prefix("*.").or(host.strip_prefix('.')).unwrap_or(host);
-        let name = domain_in_ascii(bare).to_ascii_lowercase();
-        let is_letter = |it: u8| it.is_ascii_alphanumeric() || b"-_".contains(&it);
-        let is_name = name.split('.').all(|it| !it.is_empty() && it.bytes().all(is_letter));
-        let has_ending = name.rsplit('.').next()?.starts_with(|it: char| it.is_ascii_alphabetic());
-        let is_whole = host.len() < plain.len() || text.trim() != text;
-        // A word before a slash or a space is no sign of a domain.
-        if !is_name || !has_ending || is_whole && !name.contains('.') {
-            return None;
-        }
-        let own = domain_in_own_alphabet(&name);
-        let is_respelled = own.is_some() || bare.ends_with('.');
-        let dotted = format!(".{name}.");
-        let with_subdomains = bare != host;
-        Some(Self {
-            own_dotted: own.map(|it| format!(".{it}.")),
-            has_final_dot: bare.ends_with('.'),
-            is_unusual: is_respelled || is_whole || with_subdomains,
-            is_respelled: is_respelled
-                && !is_whole
-                && !host.starts_with('*')
-                && spelling::has_real_ending(&dotted[usize::from(!with_subdomains)..=name.len()]),
-            dotted,
-            with_subdomains,
-            is_whole,
-        })
-    }
-
     /// Whether it is `domain`, or stands at this place in it.
     pub fn is_in(&self, domain: &[u8], place: Place, meter: &Meter) -> Outcome<'static, bool> {
         if domain.len() > spelling::MAX_BYTES {
