@@ -15,13 +15,14 @@ An upgrade of 400,000 agents takes weeks. An old agent fails a question about a 
 
 `facts/src/releases.rs` gives each built-in fact, and the function `version`, the release that last changed it. A build whose version is above the table's takes the third option, and a test fails until the table is brought up to date. So forgetting costs availability, and never a wrong answer. A hash of the readers' source was considered in place of that, and would have failed on every comment.
 
-The table is by fact, and not by member. That fails more than it must: a question about `processes.name` fails on an agent that only lacks `processes.container`.
+The table is mostly by fact, and not by member. That fails more than it must: a question about `processes.name` fails on an agent of 0.2.1, which mainly lacks `processes.container`.
 
 An old agent's no fails, also in late records. Its value goes into the group `too_old`. A hunt waits for its upgrade, since a failure there is final.
 
 ## What is left
 
 - An old agent's yes counts, although a negation can make that wrong too. Failing it would hide real matches.
+- An own fact that holds a domain is compared by more spellings since 0.3.1, and the table has no row for that.
 - A stack shows an old agent's value.
 - A release is known about a second after the check-in. A host that has not said is taken for as old as the oldest that has. So the first old agent to join a fleet of new ones is believed for that second. Taking all such hosts for old would have failed every new host for as long, and after a restore for a whole check-in period.
 - Each querier reads every host's row when the table changes, with at most a tenth of a core. That was not timed at 400,000 hosts.

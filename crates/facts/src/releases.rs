@@ -21,18 +21,22 @@ const ENTERED_UP_TO: Release = V0_3_1;
 /// When each built-in fact last gained something, or was last compared by other rules. One that is not
 /// here counts as new.
 const FACTS: [(Release, &str); 3] = [
-    (ANY, "arch booted_at hostname package_manager signature_sources"),
+    (ANY, "arch package_manager signature_sources"),
     (
         V0_3_0,
-        "autostarts connections fact_gaps indicator_scans indicators kernel kernel_modules \
-         kernel_revision kernel_upstream listeners local_sockets local_users newer_packages os osquery \
-         other_packages packages ports preloads processes seen signature_files signatures sockets sudoers",
+        "autostarts connections indicator_scans indicators kernel kernel_modules kernel_revision \
+         kernel_upstream listeners local_sockets local_users newer_packages os other_packages packages \
+         ports preloads processes signature_files signatures sockets sudoers",
     ),
     (
         V0_3_1,
-        "libraries library_scan newer_source_packages source_packages ssh_keys system_packages",
+        "booted_at fact_gaps hostname libraries library_scan newer_source_packages osquery seen \
+         source_packages ssh_keys system_packages",
     ),
 ];
+
+/// The members that changed later than the rest of their facts.
+const MEMBERS: [(Release, &str); 1] = [(V0_3_1, "processes.started_at")];
 
 /// The same for functions, on any fact. One that an agent lacks fails by itself.
 const FUNCTIONS: [(Release, &str); 1] = [(V0_3_0, "version")];
@@ -62,7 +66,15 @@ fn oldest_reader_at(own: Release, question: &Question) -> Release {
         None => ANY,
     };
     let of_functions = FUNCTIONS.iter().filter(|it| question.calls(it.1)).map(|it| it.0);
-    question.facts().map(of_fact).chain(of_functions).max().unwrap_or(ANY).min(own)
+    let of_members = MEMBERS.iter().filter(|it| question.reads(it.1)).map(|it| it.0);
+    question
+        .facts()
+        .map(of_fact)
+        .chain(of_members)
+        .chain(of_functions)
+        .max()
+        .unwrap_or(ANY)
+        .min(own)
 }
 
 #[cfg(test)]
@@ -79,6 +91,8 @@ mod tests {
             ("role == 'pos' && arch == 'x86_64' && store == 's1'", ANY),
             ("role == 'pos' && os.version == '9'", V0_3_0),
             ("tills.exists(t, version(t.patch) > '7.2')", V0_3_0),
+            ("processes.exists(p, p.name == 'nc')", V0_3_0),
+            ("processes.exists(p, p.started_at > '2027-01-01T00:00:00Z')", V0_3_1),
             ("'BASH' in packages || libraries.exists(l, l.name == 'h2')", V0_3_1),
         ] {
             assert_eq!(oldest(V0_3_1, expression), needed, "{expression}");

@@ -25,7 +25,7 @@ fn an_advisory_finds_a_library_with_its_path_and_a_host_with_a_gap_never_says_no
     let mut rig = Rig::start(3, 1, 3);
     install(&rig, "h0", "1.1.5");
     install(&rig, "h1", "1.3.0");
-    fs::write(rig.path("h2/files/app.zip"), "PK\x03\x04 and no more").unwrap();
+    fs::write(rig.path("h2/files/app.zip"), "PK\x03\x04 package.json and no more").unwrap();
     rig.set_facts("h2", json!({"libraries": []}));
     fs::write(rig.path("worm.csv"), "Package,Version\nleft-pad,\">= 1.1, < 1.3\"\n").unwrap();
     let check = ["advisory", "check", "worm.csv", "--ecosystem", "npm"];
