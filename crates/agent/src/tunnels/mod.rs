@@ -125,10 +125,13 @@ impl HostLink {
         }
     }
 
-    /// A tunnel that has been open is kept whatever the plan, or relays could have it closed.
+    /// A tunnel that has been open is kept whatever the need, or relays could have it closed. But one that has
+    /// closed is not reopened by URLs that have changed since.
     fn follow(&mut self, querier: usize, plan: Option<Plan>, caller: &Caller) {
         let is_planned = |it: &Tunnel| Some(&it.plan) == plan.as_ref();
-        self.tunnels.retain(|it| it.plan.querier != querier || it.has_been_open || is_planned(it));
+        let has_moved = |it: &Tunnel| plan.as_ref().is_some_and(|new| new.urls != it.plan.urls);
+        let is_kept = |it: &Tunnel| it.has_been_open && (it.is_open || !has_moved(it));
+        self.tunnels.retain(|it| it.plan.querier != querier || is_kept(it) || is_planned(it));
         let Some(plan) = plan else { return };
         let own = self.tunnels.iter().filter(|it| it.plan.querier == querier);
         let (held, wanted) = match plan.need {

@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 use tallyproof_agent::AgentConfig;
 use tallyproof_api::client::TunnelSocket;
 use tallyproof_protocol::wire::{Kind, LinkKey};
+use tallyproof_querier::config::QuerierConfig;
 
 use crate::clones::{configure, copy_to_other_hardware};
 use crate::restore::{ledger, restart_from_backup};
@@ -99,6 +100,34 @@ fn a_host_with_no_udp_that_was_enrolled_with_one_url_has_tunnels_to_every_querie
         });
     }
     await_verified(&rig, 1);
+}
+
+#[test]
+fn a_tunnel_that_has_been_open_follows_its_querier_to_a_new_url() {
+    let mut rig = Rig::start(3, 1, 0);
+    rig.enrol_all(&["h0".into()]);
+    configure(&rig, "h0", |it| {
+        (it.listen_udp, it.lan) = ("[::1]:0".parse().unwrap(), false);
+        it.queriers.truncate(1);
+    });
+    rig.launch("h0");
+    eventually("q3 has its tunnels", || {
+        rig.client.prefer(2);
+        let metrics = String::from_utf8(rig.client.get("/metrics").unwrap().body).unwrap();
+        metrics.contains("tallyproof_tunnelled_hosts 1\n")
+    });
+
+    let (moved, path) =
+        (TcpListener::bind("127.0.0.1:0").unwrap(), rig.path("fleet/q1/querier.toml"));
+    let mut config = QuerierConfig::load(&path).unwrap();
+    config.peers[2].url = format!("https://{}", moved.local_addr().unwrap());
+    config.save(&path).unwrap();
+    rig.stop("q1", Signal::TERM);
+    rig.launch("q1");
+    rig.await_ready(0);
+    rig.stop("q3", Signal::KILL);
+    moved.set_nonblocking(true).unwrap();
+    eventually("it calls the new URL", || moved.accept().is_ok());
 }
 
 #[test]
