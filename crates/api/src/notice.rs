@@ -89,6 +89,8 @@ pub struct Claim {
     /// Whether the caller's machine has been enrolled under another key, and so is this host no more.
     #[serde(default)]
     pub has_other_key: bool,
+    /// The caller's release. Agents up to 0.3.0 give none.
+    pub version: Option<String>,
 }
 
 impl Claim {
@@ -99,6 +101,7 @@ impl Claim {
             ("twin", self.twin.map(|it| it.to_string())),
             ("hardware", self.hardware),
             ("hardware_before", self.hardware_before),
+            ("version", self.version),
         ];
         let given = given.into_iter().filter_map(|(name, it)| Some(format!("&{name}={}", it?)));
         format!(
@@ -142,7 +145,8 @@ impl Notifier {
     }
 
     pub fn of_run(agent: AgentId, key: SecretKey, run: u32) -> Self {
-        let state = State { power: Power::On, serial: 1, taken: None, claim: Claim::default() };
+        let claim = Claim { version: Some(env!("CARGO_PKG_VERSION").into()), ..Claim::default() };
+        let state = State { power: Power::On, serial: 1, taken: None, claim };
         Self { agent, key, run, state: Mutex::new(state) }
     }
 

@@ -24,6 +24,10 @@ const SAVE_EVERY: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 const MAX_LISTED: usize = 100;
+/// The last release whose agents ask for leave without saying which they are.
+const LAST_UNSAID: Release = [0, 3, 0];
+/// Stands for a version or a platform until the next check-in. As a release, it is older than any.
+const UNKNOWN: &str = "unknown";
 const UNPOISONED: &str = "nothing panics while holding the builds";
 
 pub struct Builds {
@@ -107,6 +111,18 @@ impl Builds {
 
     pub fn version_of(&self, agent: AgentId) -> Option<String> {
         Some(self.of(agent)?.split_once(' ')?.0.into())
+    }
+
+    /// Whether a run that asks for leave may have it. It answers before it checks in, so the table must first
+    /// stop taking it for a later release than it is. That is done in about a second.
+    pub fn admits(&self, agent: AgentId, version: Option<&str>) -> bool {
+        let at_most = version.map_or(LAST_UNSAID, release);
+        let is_overrated = at_most < own_release()
+            && self.version_of(agent).is_none_or(|saved| release(&saved) > at_most);
+        if is_overrated {
+            self.record(agent, UNKNOWN, UNKNOWN);
+        }
+        !is_overrated
     }
 
     /// Only a change is written. One that is lost is made good at the agent's next check-in.

@@ -1,16 +1,21 @@
 //! A fleet is upgraded over weeks.
 
+use rustix::process::Signal;
 use serde_json::{Value, json};
 use tallyproof_api::enrolment::Member;
+use tallyproof_api::notice::Notifier;
 use tallyproof_registry::AgentId;
 
 use crate::rig::{Rig, eventually};
 
+fn id_of(rig: &Rig, host: &str) -> AgentId {
+    let agents = rig.get("/v1/fleet")["registry"]["agents"].take();
+    AgentId(agents.as_array().unwrap().iter().position(|it| it["host"] == host).unwrap() as u32)
+}
+
 /// Checks in as a running host, whose own next check-in undoes that.
 fn claim_version(rig: &Rig, host: &str, version: &str) {
-    let agents = rig.get("/v1/fleet")["registry"]["agents"].take();
-    let id = agents.as_array().unwrap().iter().position(|it| it["host"] == host).unwrap();
-    let client = rig.client_with(&Member::Agent(AgentId(id as u32)).token());
+    let client = rig.client_with(&Member::Agent(id_of(rig, host)).token());
     let client = client.signing(&rig.key(&format!("{host}/agent.key")));
     client.get(&format!("/v1/card?version={version}&platform=linux-x86_64")).ok();
 }
@@ -49,4 +54,19 @@ fn an_old_agents_no_fails_only_where_a_later_release_reads_the_question_differen
         claim_version(&rig, "h3", env!("CARGO_PKG_VERSION"));
         rig.ask(changed).1["interval"] == json!([2, 2]) && rig.get(&hunt)["pending"] == 0
     });
+}
+
+#[test]
+fn an_agent_that_was_rolled_back_gets_no_leave_while_it_passes_for_the_later_release() {
+    let mut rig = Rig::start(3, 1, 1);
+    let passes_for_new = |rig: &Rig| {
+        let build = rig.get("/v1/hosts/h0")["agent"].take();
+        build.as_str().is_some_and(|it| it.starts_with(env!("CARGO_PKG_VERSION")))
+    };
+    eventually("it has checked in", || passes_for_new(&rig));
+    rig.stop("h0", Signal::TERM);
+    let old = Notifier::new(id_of(&rig, "h0"), rig.key("h0/agent.key"));
+    old.claim(|it| (it.lacks_leave, it.version) = (true, Some("0.2.1".into())));
+    eventually("it has leave", || old.send(&rig.client, 0).is_ok_and(|it| it.status == 200));
+    assert!(!passes_for_new(&rig));
 }

@@ -10,6 +10,7 @@ use tallyproof_api::clones::Sign;
 use tallyproof_api::enrolment::Member;
 use tallyproof_api::notice::{Claim, NextSerial, Notice, Power};
 use tallyproof_asking::sweeper::{Running, Sweeper};
+use tallyproof_membership::builds::Builds;
 use tallyproof_membership::clones::open_runs::Judged;
 use tallyproof_membership::clones::{Clones, Finding, Listened, Newcomer};
 use tallyproof_membership::leases::{Handover, Leases, Outcome};
@@ -37,12 +38,13 @@ pub struct WrongSerial {
 /// For agents, which sign the request.
 #[utoipa::path(post, path = "/v1/notices", tag = "enrolment", params(Claim), request_body = Notice,
     responses((status = 200, description = "The notice is saved.", body = NextSerial),
-        (status = 202, description = "Another run of this host has leave, and a sweep has yet to show that it is gone.", body = Object),
+        (status = 202, description = "Another run of this host has leave, and a sweep has yet to show that it is gone. Or the caller's release has yet to be saved.", body = Object),
         (status = 423, description = "Another agent is answering with this key, or has been given its name.", body = Refusal),
         (status = 409, description = "The notice has the wrong serial.", body = WrongSerial)))]
 #[expect(clippy::too_many_arguments, reason = "a handler names each part that it calls")]
 pub async fn notice(
     State(fleet): State<Arc<Fleet>>,
+    State(builds): State<Arc<Builds>>,
     State(clones): State<Arc<Clones>>,
     State(leases): State<Arc<Leases>>,
     State(sweeper): State<Arc<Sweeper>>,
@@ -71,6 +73,9 @@ pub async fn notice(
     // follows from that copy. If the copy is stale, the notice is then refused.
     if notice.serial != next_serial() {
         return Ok(wrong_serial(next_serial()));
+    }
+    if is_on && claim.lacks_leave && !builds.admits(agent, claim.version.as_deref()) {
+        return Ok(pending());
     }
     let registry = fleet.registry();
     let host = &registry.agents[agent.index()];
