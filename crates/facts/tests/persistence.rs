@@ -124,9 +124,25 @@ fn the_keys_of_a_directory_services_users_are_found_and_never_denied() {
         ("var/all keys/porter.pub", KEY),
     ]);
     let users = facts["ssh_keys"].as_array().unwrap().iter().map(|it| &it["user"]);
-    assert_eq!(Vec::from_iter(users), ["clerk", "porter"]);
+    assert_eq!(Vec::from_iter(users), ["porter", "clerk"]);
     assert_eq!(verdict("size(ssh_keys) > 2", &facts), None);
     let unused =
         facts_of(&[("etc/nsswitch.conf", "passwd: sss [NOTFOUND=continue] files systemd")]);
     assert_eq!(verdict("size(ssh_keys) > 0", &unused), Some(false));
+}
+
+#[test]
+fn a_folder_in_home_is_taken_for_a_domain_only_where_there_is_a_directory_service() {
+    let (local, with_nis) = ("root:x:0:0::/root:", "root:x:0:0::/root:\n+::::::");
+    for (config, services, users, is_joined) in [
+        ("etc/nsswitch.conf", "passwd: compat [ NOTFOUND = return ] files", local, false),
+        ("etc/nsswitch.conf", "passwd: compat", with_nis, true),
+        ("usr/etc/nsswitch.conf", "passwd : files ldap", local, true),
+    ] {
+        let key = ("home/old/clerk/.ssh/authorized_keys", KEY);
+        let facts = facts_of(&[(config, services), ("etc/passwd", users), key]);
+        assert_eq!(verdict("size(ssh_keys) > 0", &facts), Some(is_joined), "{services}");
+        let gaps = facts.get("fact_gaps").map(Value::to_string).unwrap_or_default();
+        assert_eq!(gaps.contains("directory service"), is_joined, "{services}: {gaps}");
+    }
 }

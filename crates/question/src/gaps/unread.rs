@@ -82,6 +82,8 @@ impl<'a, S: Scope<'a>> Item<'a, S> {
                 let mut names = values.filter_map(|it| str::from_utf8(it.text()?).ok());
                 Ok((!names.any(|it| ecosystem.could_name(it))).then_some(false))
             }
+            // Only containers' packages go unread, and this is the host's own path.
+            (b"path", None) => Ok(values.all(|it| it.text() == Some(b"/")).then_some(false)),
             _ => Ok(None),
         }
     }

@@ -247,6 +247,74 @@ fn an_archive_is_opened_whatever_its_name_and_whatever_comes_before_it() {
     assert_eq!((Vec::from_iter(paths), &*gap), (expected.into(), ""));
 }
 
+fn in_shell(host: &Host, script: &str) {
+    let mut shell = host.command("sh");
+    assert!(shell.args(["-ec", script]).current_dir(host.path("")).status().unwrap().success());
+}
+
+#[test]
+fn every_form_of_tar_is_read_to_its_end_and_each_program_in_it_speaks_for_itself() {
+    let host = Host::new("");
+    host.plant("in/a.jar", log4j());
+    host.plant("in/note", "a");
+    host.plant(
+        &format!("in/new/{POM}"),
+        "groupId=org.apache.logging.log4j\nartifactId=log4j-core\nversion=2.17.1",
+    );
+    for program in ["new", "old"] {
+        host.plant(&format!("in/{program}/log4j/core/lookup/JndiLookup.class"), "a");
+    }
+    host.plant("f.war", zip(&[("org.so.a.jar", &log4j())]));
+    in_shell(
+        &host,
+        "cd in; tar --format=v7 -czf ../a.tgz a.jar; tar -V monday -czf ../b.tgz a.jar
+        (tar -cf - note; tar -cf - a.jar) | gzip >../c.tgz
+        tar -cf ../d.tar new; tar -cf ../e.tar new old; cd ..; rm -r in",
+    );
+    let (libraries, gap) = scan(&host);
+    let expected = [
+        " 2.14.1 /a.tgz!/a.jar",
+        " 2.14.1 /b.tgz!/a.jar",
+        " 2.14.1 /c.tgz!/a.jar",
+        " 2.17.1 /d.tar",
+        " ? /e.tar",
+        " 2.17.1 /e.tar",
+        " 2.14.1 /f.war!/org.so.a.jar",
+    ];
+    let found = Vec::from_iter(libraries.iter().filter_map(|it| it.strip_prefix(LOG4J)));
+    assert_eq!((found, &*gap), (expected.into(), ""));
+}
+
+#[test]
+fn an_archive_of_endless_names_does_not_end_the_scan() {
+    let asar = |children: String| {
+        let tree = format!(r#"{{"files":{{{children}}}}}"#);
+        let lengths =
+            [4, tree.len() + 8, tree.len() + 4, tree.len()].map(|it| (it as u32).to_le_bytes());
+        [lengths.as_flattened(), tree.as_bytes()].concat()
+    };
+    let many =
+        |count, node| Vec::from_iter((0..count).map(|it| format!(r#""{it}":{node}"#))).join(",");
+    // It says that the next 256 MiB are a member's name.
+    let mut header = [0; 512];
+    for (at, text) in [(124, "02000000000"), (148, "        L"), (257, "ustar  ")] {
+        header[at..][..text.len()].copy_from_slice(text.as_bytes());
+    }
+    let sum = format!("{:06o}\0", header.iter().map(|it| u32::from(*it)).sum::<u32>());
+    header[148..155].copy_from_slice(sum.as_bytes());
+    for (archive, then) in [
+        (asar(format!(r#""{}":{{"files":{{{}}}}}"#, "a".repeat(100_000), many(10_000, "{}"))), ":"),
+        (asar(many(700_000, r#"{"files":{"a":{}}}"#)), ":"),
+        (header.into(), "truncate -s +256M bad; tar -cf - good.jar >>bad"),
+    ] {
+        let host = Host::new("");
+        host.plant("bad", archive);
+        host.plant("good.jar", log4j());
+        in_shell(&host, then);
+        assert_eq!(scan(&host).0, [format!("{LOG4J} 2.14.1 /good.jar")]);
+    }
+}
+
 #[test]
 fn an_unpacked_jar_is_known_by_its_classes_unless_it_says_what_it_is() {
     let host = Host::new("");
@@ -352,12 +420,16 @@ fn a_containers_packages_are_listed_or_are_a_gap_in_its_release() {
     for (root, id, database, text) in [
         ("", "debian", "var/lib/dpkg/status", status("base")),
         ("box/", "ubuntu", "var/lib/dpkg/status", status("curl")),
+        ("bare/", "debian", "var/lib/dpkg/status.d/tz", "Package: tz\nVersion: 1\n".into()),
+        ("bare/", "debian", "var/lib/dpkg/status.d/tz.md5sums", "00  usr/share/tz\n".into()),
         ("hat/", "rocky", "var/lib/rpm/rpmdb.sqlite", "a".into()),
     ] {
         host.plant(&format!("{root}etc/os-release"), format!("ID={id}\nVERSION_ID=9"));
         host.plant(&format!("{root}{database}"), text);
     }
-    let Some(host) = host.after(format!("{ENGINE}; contain box :; contain hat :").leak()) else {
+    let Some(host) =
+        host.after(format!("{ENGINE}; contain box :; contain bare :; contain hat :").leak())
+    else {
         return;
     };
     for (release, expected) in
@@ -366,5 +438,13 @@ fn a_containers_packages_are_listed_or_are_a_gap_in_its_release() {
         let question =
             format!("system_packages.exists(p, p.ecosystem == '{release}' && p.name == 'curl')");
         assert_eq!(verdict(&host, &question), expected, "{release}");
+    }
+    for (condition, expected) in [
+        ("p.name == 'tz'", Some(true)),
+        ("p.path == '/' && p.name == 'tz'", Some(false)),
+        ("p.path != '/' && p.name == 'base'", None),
+    ] {
+        let question = format!("system_packages.exists(p, {condition})");
+        assert_eq!(verdict(&host, &question), expected, "{condition}");
     }
 }

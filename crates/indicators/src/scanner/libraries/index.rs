@@ -8,14 +8,18 @@ use std::path::{Path, PathBuf};
 use super::{Contents, replace};
 
 /// Part of the checksum. Change it whenever the scanner learns to find more in a file.
-const FORMAT: &str = "tallyproof library index 2";
+const FORMAT: &str = "tallyproof library index 3";
+
+/// What a file takes at the most, as the index is saved, with room to spare for archives.
+const MEMORY_PER_FILE: u64 = 200;
 
 pub type Key = [u8; 16];
 
 pub struct Index {
     path: PathBuf,
-    earlier: BTreeMap<Key, Contents>,
-    met: BTreeMap<Key, Contents>,
+    /// Nearly all files hold nothing, and so take little room.
+    earlier: BTreeMap<Key, Option<Box<Contents>>>,
+    met: BTreeMap<Key, Option<Box<Contents>>>,
 }
 
 /// A file's name counts, since that says how it is read.
@@ -38,13 +42,17 @@ impl Index {
         Self { path, earlier, met: BTreeMap::new() }
     }
 
-    pub fn meet(&mut self, key: &Key) -> Option<&Contents> {
+    pub fn meet(&mut self, key: &Key) -> Option<Contents> {
         self.met.extend(self.earlier.remove_entry(key));
-        self.met.get(key)
+        self.met.get(key).map(|it| it.as_deref().cloned().unwrap_or_default())
+    }
+
+    pub fn fills(&self, memory: u64) -> bool {
+        (self.earlier.len() + self.met.len()) as u64 >= memory / MEMORY_PER_FILE
     }
 
     pub fn put(&mut self, key: Key, contents: Contents) {
-        self.met.insert(key, contents);
+        self.met.insert(key, (contents != Contents::default()).then(|| contents.into()));
     }
 
     /// Only a whole walk shows which files have gone.

@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 
 use tallyproof_question::{BETWEEN_READINGS, Ecosystem, is_surely_named};
 
-use super::Library;
 use super::words::{field, is_plausible, names};
+use super::{Library, MAX_PATH_BYTES};
 
 pub const MANIFEST: &str = "META-INF/MANIFEST.MF";
 /// Libraries that have been widely attacked, each with a class that stays when it is merged into
@@ -39,6 +39,7 @@ const CLASSIFIERS: [&str; 8] = [
 const PACKAGE_WORDS: usize = 3;
 const JOINTS: [char; 3] = ['.', '_', '-'];
 const MAX_PACKAGES: usize = 32;
+const MAX_TELLING_PATHS: usize = 256;
 /// Where a manifest may name the jar's group, in the form of a package.
 const DOTTED_NAMES: [&str; 3] =
     ["Bundle-SymbolicName", "Automatic-Module-Name", "Implementation-Vendor-Id"];
@@ -47,9 +48,10 @@ const DOTTED_NAMES: [&str; 3] =
 #[derive(Default)]
 pub struct Jar {
     manifest: String,
-    /// By its own `pom.properties` files.
-    pub declared: Vec<Library>,
-    merged: BTreeSet<&'static str>,
+    /// By its own `pom.properties` files, each with the folder that it speaks for as its path.
+    declared: Vec<Library>,
+    /// Each with the path of the class that gives it away, or an empty one if that was not kept.
+    merged: BTreeSet<(&'static str, String)>,
     /// How the names of its classes' packages start.
     packages: BTreeSet<String>,
     has_classes: bool,
@@ -79,12 +81,20 @@ impl Jar {
         self.manifest = text.split("\n\n").next().unwrap_or_default().replace("\n ", "");
     }
 
+    /// For what the `pom.properties` at `path` says.
+    pub fn declare(&mut self, path: &str, library: Library) {
+        let folder = path.split_once("META-INF/").map_or("", |it| it.0);
+        let path = folder[..folder.floor_char_boundary(MAX_PATH_BYTES)].into();
+        self.declared.push(Library { path, ..library });
+    }
+
     pub fn note(&mut self, path: &str) {
         if !path.ends_with(".class") {
             return;
         }
         self.has_classes = true;
-        self.merged.extend(told_by(path));
+        let is_kept = self.merged.len() < MAX_TELLING_PATHS && path.len() <= MAX_PATH_BYTES;
+        self.merged.extend(told_by(path).map(|it| (it, if is_kept { path } else { "" }.into())));
         let end = path.match_indices('/').take(PACKAGE_WORDS).last().map_or(0, |it| it.0);
         let package = &path[..end];
         let is_new = !self.packages.contains(package) && self.packages.len() < MAX_PACKAGES;
@@ -98,16 +108,21 @@ impl Jar {
         let packages = self.packages.iter().map(|it| it.replace('/', "."));
         let dotted = DOTTED_NAMES.iter().filter_map(|it| self.stated(it)).map(String::from);
         let clues = BTreeSet::from_iter(packages.chain(dotted));
-        let merged = self.merged.iter().map(|it| Library::new(Ecosystem::Maven, it, None));
+        let merged =
+            self.merged.iter().map(|it| (Library::new(Ecosystem::Maven, it.0, None), Some(&it.1)));
+        let own = self.readings(stem, &clues).into_iter().map(|it| (it, None));
         let mut new = Vec::<Library>::new();
-        for library in self.readings(stem, &clues).into_iter().chain(merged).filter(is_plausible) {
+        for (library, class) in own.chain(merged).filter(|it| is_plausible(&it.0)) {
             let is_same = |it: &Library| {
                 is_surely_named(&it.name, &library.name) || is_surely_named(&library.name, &it.name)
             };
+            // An archive may hold several unpacked programs, each with a copy of its own.
+            let declares =
+                |it: &Library| class.is_none_or(|at| at.starts_with(&it.path)) && is_same(it);
             match new.iter_mut().find(|it| is_same(it)) {
                 // Its classes have shown its group.
                 Some(earlier) if library.name.contains(':') => earlier.name = library.name,
-                None if !self.declared.iter().any(is_same) => new.push(library),
+                None if !self.declared.iter().any(declares) => new.push(library),
                 _ => {}
             }
         }

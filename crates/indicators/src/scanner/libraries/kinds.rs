@@ -132,7 +132,7 @@ impl Kind {
         let has = |at: usize, bytes: &[u8]| start.get(at..).is_some_and(|it| it.starts_with(bytes));
         Some(match start {
             [b'P', b'K', 3, 4, ..] => Self::Zip,
-            _ if has(257, b"ustar\0") || has(257, b"ustar ") => Self::Tar,
+            _ if has(257, b"ustar\0") || has(257, b"ustar ") || is_tars_header(start) => Self::Tar,
             [0x1f, 0x8b, 8, ..] => Self::Gzip,
             [4, 0, 0, 0, ..] if has(16, b"{\"files\"") => Self::Asar,
             [0x7f, b'E', b'L', b'F', ..] | [b'M', b'Z', ..] => Self::Program,
@@ -140,6 +140,16 @@ impl Kind {
             _ => return None,
         })
     }
+}
+
+/// The oldest form of tar, and a label, have no mark but their checksum.
+fn is_tars_header(start: &[u8]) -> bool {
+    let Some(block) = start.get(..START_BYTES as usize) else { return false };
+    let mut header = tar::Header::from_byte_slice(block).clone();
+    header.cksum().is_ok_and(|stated| {
+        header.set_cksum();
+        header.cksum().is_ok_and(|it| it == stated)
+    })
 }
 
 fn ends_in(name: &str, endings: &[&str]) -> bool {
@@ -158,7 +168,7 @@ pub fn is_named_as_an_archive(name: &str) -> bool {
 }
 
 pub fn is_named_as_plain(name: &str) -> bool {
-    ends_in(name, &PLAIN) || name.contains(".so.")
+    ends_in(name, &PLAIN) || name.contains(".so.") && !is_named_as_an_archive(name)
 }
 
 /// The name before an archive's ending, as in `a-1.0.jar.old`, or else before a launcher's.

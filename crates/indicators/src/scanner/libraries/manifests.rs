@@ -88,7 +88,7 @@ impl Manifest {
             }
             Self::Python(by_path) => (in_headers(&text), by_path),
         };
-        Vec::from_iter(declared.filter(is_plausible).or(by_path))
+        Vec::from_iter(declared.into_iter().chain(by_path).find(is_plausible))
     }
 }
 

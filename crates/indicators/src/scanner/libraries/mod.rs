@@ -285,7 +285,7 @@ impl<'a> Search<'a> for LibrarySearch<'a> {
         let change = self.changes.last(&entry.path, entry.id);
         let key = index::key(&stamp(&entry.path, &entry.metadata, change), &path);
         let contents = match self.index.meet(&key) {
-            Some(known) => known.clone(),
+            Some(known) => known,
             None => {
                 let began = platform::cpu_time();
                 let read = self.read(entry, name, manifest);
@@ -295,7 +295,10 @@ impl<'a> Search<'a> for LibrarySearch<'a> {
                     return Ok(Outcome::Clean);
                 }
                 let Some(contents) = read? else { return Ok(Outcome::OutOfTime) };
-                if is_settled(&entry.metadata, self.started_s) {
+                // A host may have any number of these, and most take one read.
+                let is_spare = !is_likely && contents == Contents::default();
+                let has_room = !is_spare || !self.index.fills(self.job.limits.max_memory_bytes);
+                if has_room && is_settled(&entry.metadata, self.started_s) {
                     self.index.put(key, contents.clone());
                 }
                 contents

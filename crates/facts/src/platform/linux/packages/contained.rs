@@ -13,10 +13,10 @@ use super::super::containers::container_of;
 use super::super::host_paths::locate;
 use super::super::pids::{Pids, has_exited};
 use super::super::system::{RELEASE_FILES, read_release};
-use super::{MANAGERS, Packages, UNKNOWN};
+use super::{DISTROLESS, MANAGERS, Packages, UNKNOWN};
 use crate::sources::packages::Installed;
 
-/// A container's users may have made its files, so the agent reads no larger one.
+/// A container's users may have made its files, so the agent reads no larger file or database.
 const MAX_FILE_BYTES: u64 = 16 << 20;
 
 /// It leaves out those that have no packages of their own, and the agent's own.
@@ -73,13 +73,15 @@ fn has_own_packages(host: &Path, inside: &Path) -> bool {
 
 fn packages(inside: &Path) -> Result<Map<String, Value>> {
     let (reader, mut installed) = (Packages::new(inside.into()), Installed::default());
-    reader.check_for_unknown_managers()?;
-    for manager in MANAGERS.iter().filter(|it| it.name != "snap") {
+    reader.check_for_unknown_managers(DISTROLESS.places)?;
+    for manager in MANAGERS.iter().filter(|it| it.name != "snap").chain([&DISTROLESS]) {
         let files = reader.database_of(manager)?;
         // The host's `rpm` is not safe to run on a database that a container has written.
         ensure!(files.is_empty() || manager.name != "rpm", "it uses rpm");
+        let bytes = files.iter().filter_map(|it| Some(fs::metadata(it).ok()?.len()));
         ensure!(
-            files.iter().all(|it| is_small(it) && !it.is_symlink()),
+            files.iter().all(|it| is_small(it) && !it.is_symlink())
+                && bytes.sum::<u64>() <= MAX_FILE_BYTES,
             "its database is too large, or no file"
         );
         if !files.is_empty() {

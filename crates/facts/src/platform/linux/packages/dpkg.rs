@@ -34,6 +34,22 @@ pub fn read_opkg(files: &[PathBuf], installed: &mut Installed) -> Result<()> {
     read_as("opkg", files, installed)
 }
 
+/// A distroless image has a file for each package, which may have no `Status`, and one of its checksums.
+pub fn distroless_files(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut files = entries(directory)?;
+    files.retain(|it| it.extension().is_none_or(|it| it != "md5sums"));
+    Ok(files)
+}
+
+pub fn read_distroless(files: &[PathBuf], installed: &mut Installed) -> Result<()> {
+    for path in files {
+        for (name, record) in records_in(path, false).with_context(cannot_read(path))? {
+            record.add_to(installed, "dpkg", &name);
+        }
+    }
+    Ok(())
+}
+
 /// Each installed package has a list of its files.
 fn has_had_packages(status: &Path) -> io::Result<bool> {
     let lists = entries(&status.with_file_name("info"))?;
@@ -52,10 +68,23 @@ struct Record {
     allows_other_architectures: bool,
 }
 
+impl Record {
+    fn add_to(&self, installed: &mut Installed, manager: &'static str, name: &str) {
+        let Self { version, source, .. } = self;
+        let mut words = source.split([' ', '(', ')']).filter(|it| !it.is_empty());
+        // opkg gives the directory of its source.
+        let source = words.next().and_then(|it| it.rsplit('/').next()).unwrap_or(name);
+        installed.add_built(manager, (name, version), (source, words.next().unwrap_or(version)));
+        if let Some(kernel) = before_signing(source) {
+            installed.add_built(manager, (name, version), (&kernel, version));
+        }
+    }
+}
+
 fn read_as(manager: &'static str, files: &[PathBuf], installed: &mut Installed) -> Result<()> {
     let mut all = BTreeMap::<String, Vec<Record>>::new();
     for (number, path) in files.iter().enumerate() {
-        let records = match records_in(path) {
+        let records = match records_in(path, true) {
             // dpkg has just moved its journal into `status`, and may have begun another.
             Err(error) if number > 0 && error.kind() == NotFound => {
                 return read_as(manager, &self::files(&files[0])?, installed);
@@ -77,18 +106,8 @@ fn read_as(manager: &'static str, files: &[PathBuf], installed: &mut Installed) 
         bail!("{manager}'s database {} has been emptied", files[0].display());
     }
     for (name, records) in all {
-        for Record { version, source, .. } in records.iter().filter(|it| it.is_on_disk) {
-            let mut words = source.split([' ', '(', ')']).filter(|it| !it.is_empty());
-            // opkg gives the directory of its source.
-            let source = words.next().and_then(|it| it.rsplit('/').next()).unwrap_or(&name);
-            installed.add_built(
-                manager,
-                (&name, version),
-                (source, words.next().unwrap_or(version)),
-            );
-            if let Some(kernel) = before_signing(source) {
-                installed.add_built(manager, (&name, version), (&kernel, version));
-            }
+        for record in records.iter().filter(|it| it.is_on_disk) {
+            record.add_to(installed, manager, &name);
         }
     }
     Ok(())
@@ -102,7 +121,7 @@ fn before_signing(source: &str) -> Option<String> {
 }
 
 /// It fails on a file that dpkg too would refuse, as one that is cut short or overwritten.
-fn records_in(path: &Path) -> io::Result<Vec<(String, Record)>> {
+fn records_in(path: &Path, needs_status: bool) -> io::Result<Vec<(String, Record)>> {
     let damaged = || io::Error::other("the database is damaged");
     let (mut records, mut name, mut record) = (Vec::new(), None, Record::default());
     let (mut file, mut bytes, mut has_status) =
@@ -116,7 +135,7 @@ fn records_in(path: &Path) -> io::Result<Vec<(String, Record)>> {
         let line = String::from_utf8_lossy(&bytes);
         if line.trim_start_matches(['\r', '\n']).is_empty() {
             match (name.take(), mem::take(&mut has_status)) {
-                (Some(name), true) => {
+                (Some(name), has_status) if has_status || !needs_status => {
                     records.push((name, mem::take(&mut record)));
                 }
                 (None, false) => {}

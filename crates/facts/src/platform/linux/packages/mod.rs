@@ -67,8 +67,16 @@ const UNKNOWN: [(&str, &str); 8] = [
     ("eopkg", "var/lib/eopkg/package"),
     ("Nix", "nix/var/nix/profiles/system"),
     ("Guix", "var/guix/profiles/system"),
-    ("a distroless image", "var/lib/dpkg/status.d"),
+    ("a distroless image", DISTROLESS.places[0]),
 ];
+
+/// It is read only in containers. An agent that finds it at the root sees its own image, and no host.
+const DISTROLESS: Manager = Manager {
+    name: "dpkg",
+    places: &["var/lib/dpkg/status.d"],
+    files: |_, it| dpkg::distroless_files(it),
+    read: dpkg::read_distroless,
+};
 
 struct Manager {
     name: &'static str,
@@ -104,8 +112,8 @@ impl Packages {
         Ok(Vec::new())
     }
 
-    fn check_for_unknown_managers(&self) -> Result<()> {
-        for (manager, place) in UNKNOWN {
+    fn check_for_unknown_managers(&self, but_at: &[&str]) -> Result<()> {
+        for (manager, place) in UNKNOWN.into_iter().filter(|it| !but_at.contains(&it.1)) {
             let Some(place) = self.place(place)? else { continue };
             // pacman writes this file even where it has installed nothing.
             let entries = entries(&place).with_context(cannot_read(&place))?;
@@ -122,7 +130,7 @@ impl Packages {
 
 impl Reader for Packages {
     fn read(&mut self) -> Result<Facts> {
-        self.check_for_unknown_managers()?;
+        self.check_for_unknown_managers(&[])?;
         let databases =
             MANAGERS.iter().map(|it| self.database_of(it)).collect::<Result<Vec<_>>>()?;
         let stamp = Stamp::of(databases.iter().flatten());

@@ -87,6 +87,7 @@ fn gather(
     let mut files = Files::new(root);
     let mut items = read(&mut files);
     let gap = match files.gap {
+        Some(ssh_keys::DIRECTORY_SERVICE) => files.gap,
         Some(_) => Some("the agent cannot read some of the files that have them, or not in full"),
         None => (items.len() > MAX_ITEMS).then_some("it has more of them than the agent keeps"),
     };

@@ -14,9 +14,9 @@ use super::MAX_ITEMS;
 
 const USUAL_FILES: [&str; 2] = [".ssh/authorized_keys", ".ssh/authorized_keys2"];
 /// Any other source of users in `nsswitch.conf` is taken for a directory service.
-const LOCAL_SERVICES: [&str; 7] =
-    ["files", "compat", "systemd", "altfiles", "mymachines", "usrfiles", "cache"];
-const DIRECTORY_SERVICE: &str =
+const LOCAL_SERVICES: [&str; 6] =
+    ["files", "systemd", "altfiles", "mymachines", "usrfiles", "cache"];
+pub const DIRECTORY_SERVICE: &str =
     "it takes users from a directory service, whose homes may be anywhere";
 const KEY_TYPES: [&[u8]; 4] = [b"ssh-", b"ecdsa-", b"sk-", b"rsa-"];
 
@@ -25,16 +25,11 @@ pub fn all(users: &[User], files: &mut Files) -> Vec<Value> {
     let number = |it: &User| it.uid.map_or("*".into(), |it| it.to_string());
     let mut accounts =
         Vec::from_iter(users.iter().map(|it| [it.name.clone(), it.home.clone(), number(it)]));
-    // Those of a directory service are not in /etc/passwd, and their homes may be in a domain's folder.
-    for outer in files.names_in("/home".as_ref()) {
-        if users.iter().all(|it| outer != Path::new(&it.home)) {
-            let inner =
-                files.names_in(&outer).into_iter().filter(|it| !name_of(it).starts_with('.'));
-            let homes = [outer].into_iter().chain(inner);
-            accounts
-                .extend(homes.map(|it| [name_of(&it), it.to_string_lossy().into(), "*".into()]));
-        }
-    }
+    // Those of a directory service are not in /etc/passwd.
+    let mut homes = files.names_in("/home".as_ref());
+    homes.retain(|home| users.iter().all(|it| home != Path::new(&it.home)));
+    let account = |home: &PathBuf| [name_of(home), home.to_string_lossy().into(), "*".into()];
+    accounts.extend(homes.iter().map(account));
     accounts.sort_by_key(|it| it[2] != "0");
     let (patterns, mut keys) = (patterns(files), Vec::new());
     // Such a user may have keys and no home.
@@ -43,6 +38,9 @@ pub fn all(users: &[User], files: &mut Files) -> Vec<Value> {
     accounts.extend(named.difference(&known).map(|it| [it.clone(), String::new(), "*".into()]));
     if has_directory_service(files) {
         files.gap = files.gap.or(Some(DIRECTORY_SERVICE));
+        // Homes may be in a domain's folder. These come last, since it may be any folder of files.
+        let inner = homes.iter().flat_map(|it| files.names_in(it));
+        accounts.extend(inner.filter(|it| !name_of(it).starts_with('.')).map(|it| account(&it)));
     }
     for [user, home, uid] in &accounts {
         let [name, home] = [user, home].map(|it| glob::Pattern::escape(it));
@@ -91,14 +89,23 @@ fn users_named_by(pattern: &str, files: &mut Files) -> Vec<String> {
 
 /// Some systems name `sss` whether or not it has been set up.
 fn has_directory_service(files: &mut Files) -> bool {
-    let text = files.text("/etc/nsswitch.conf".as_ref()).unwrap_or_default();
-    let lines = text.lines().filter_map(|it| it.split('#').next()?.trim().strip_prefix("passwd:"));
-    lines.flat_map(str::split_whitespace).any(|service| match service {
+    let configs = ["/etc/nsswitch.conf", "/usr/etc/nsswitch.conf"];
+    let text = configs.iter().find_map(|it| files.text(it.as_ref())).unwrap_or_default();
+    let lines = text.lines().filter_map(|it| it.split('#').next()?.split_once(':'));
+    // Brackets say what to do with a service's answer.
+    let parts =
+        lines.filter(|it| it.0.trim() == "passwd").flat_map(|it| it.1.split(['[', ']']).step_by(2));
+    parts.flat_map(str::split_whitespace).any(|service| match service {
+        // A line that starts so takes in users from NIS, or from what stands in for it.
+        "compat" => {
+            let users = files.text("/etc/passwd".as_ref()).unwrap_or_default();
+            users.lines().any(|it| it.trim_start().starts_with('+'))
+        }
         "sss" => ["sssd.conf", "conf.d/*.conf"].iter().any(|it| {
             let paths = files.matching(&Path::new("/etc/sssd").join(it));
             paths.iter().any(|it| files.find(it).is_some())
         }),
-        _ => !service.contains(['[', ']', '=']) && !LOCAL_SERVICES.contains(&service),
+        _ => !LOCAL_SERVICES.contains(&service),
     })
 }
 

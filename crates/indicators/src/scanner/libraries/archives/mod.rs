@@ -189,7 +189,9 @@ impl<'a> Opener<'a> {
                     Ok(())
                 }
                 Manifest::Maven(_) => manifest.libraries(&bytes).into_iter().try_for_each(|it| {
-                    jar.declared.push(it.clone());
+                    if self.contents.libraries.len() < MAX_LIBRARIES {
+                        jar.declare(inner, it.clone());
+                    }
                     self.add(it, outer.path)
                 }),
                 _ => manifest.libraries(&bytes).into_iter().try_for_each(|it| self.add(it, path)),
