@@ -8,8 +8,10 @@
 
 **Cause.** A doubted host's yes is believed, and its value came with it. But a value is a no to every other value.
 
-**Fix.** Such a match goes into the group that failed, which is inside every other group's interval. That needs no change to evidence. Its witness is left out, since it signed another value.
+**Fix.** Its value stands, since it is true of the machine that answered. The other machine counts in `coverage.unregistered`, which is inside every interval, so evidence needs no change.
+
+The first fix put such a match into the group that failed, and left out its witness, which had signed another value. A model that tried it found that one such host then made every grouped count of up to 512 `incomplete`, for good, since those may lack no witness.
 
 **Test.** `an_older_copys_value_rules_its_original_out_of_no_group`.
 
-**Cost.** If many of a count's matches are doubted, too few have witnesses, and the answer is `incomplete`. A stack still shows such a host's value.
+**Cost.** The count's own interval also grows by one for each such host. A stack still shows only the value of the machine that answered.

@@ -21,7 +21,7 @@ const ENTERED_UP_TO: Release = V0_3_1;
 /// When each built-in fact last gained something, or was last compared by other rules. One that is not
 /// here counts as new.
 const FACTS: [(Release, &str); 3] = [
-    (ANY, "arch package_manager signature_sources"),
+    (ANY, "arch hostname package_manager signature_sources"),
     (
         V0_3_0,
         "autostarts connections indicator_scans indicators kernel kernel_modules kernel_revision \
@@ -30,7 +30,7 @@ const FACTS: [(Release, &str); 3] = [
     ),
     (
         V0_3_1,
-        "booted_at fact_gaps hostname libraries library_scan newer_source_packages osquery seen \
+        "booted_at fact_gaps libraries library_scan newer_source_packages osquery seen \
          source_packages ssh_keys system_packages",
     ),
 ];

@@ -55,12 +55,12 @@ impl Doubts {
             ))
         });
         let mut open = collected.take_no_denial_from(&with(Doubt::OpenRun));
-        let valueless = collected.take_no_value_from(self.hosts());
-        open.extend(valueless.into_iter().filter(|&it| self.about(it) == Some(Doubt::OpenRun)));
+        let grouped = collected.allow_for_other_values(self.hosts());
+        open.extend(grouped.into_iter().filter(|&it| self.about(it) == Some(Doubt::OpenRun)));
         let open = names(&open, &self.registry).map(|names| {
             Doubt::OpenRun.saying(format!(
                 "An agent is running as {names} that an earlier run never handed over to. It may be \
-                 on a copy of the disk, so its no, or its value in a group, counts as a failure. {ADVICE}"
+                 on a copy of the disk, so its no counts as a failure, and its original may be in any group. {ADVICE}"
             ))
         });
         cloned.into_iter().chain(open).collect()

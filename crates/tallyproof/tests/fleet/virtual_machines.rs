@@ -117,9 +117,8 @@ fn an_older_copys_value_rules_its_original_out_of_no_group() {
     start_the_copy(&mut rig);
     eventually("it is heard", || {
         let answer = saved(&rig, json!({ "where": "host == 'h2'", "group_by": "patch" }));
-        let groups = answer["groups"].as_array().cloned().unwrap_or_default();
-        assert!(groups.iter().all(|it| it["failed"] == true), "{answer}");
-        !groups.is_empty() && answer["groups_exact"] == false
+        assert_eq!(answer["certain"], false, "{answer}");
+        answer["status"] == "verified" && answer["groups"][0]["interval"] == json!([1, 2])
     });
 }
 

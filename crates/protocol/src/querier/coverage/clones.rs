@@ -3,9 +3,9 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use tallyproof_registry::AgentId;
-use tallyproof_sketch::{Sketch, Verdict, values::HostValue};
+use tallyproof_sketch::{Sketch, Verdict};
 
-use super::{Collected, Presence, Receipts, Sampled};
+use super::{Collected, Presence, Receipts};
 
 impl Collected {
     pub fn has_heard(&self, agent: AgentId) -> bool {
@@ -37,30 +37,19 @@ impl Collected {
         denied.into_iter().collect()
     }
 
-    /// A host's value is its no to every other. So these hosts, and any that answered without leave, go
-    /// into the group that failed if they match. Returns those that did.
-    pub fn take_no_value_from(&mut self, doubted: impl Iterator<Item = AgentId>) -> Vec<AgentId> {
-        let all = BTreeSet::from_iter(doubted.chain(self.receipts.without_leave()));
-        self.overrule_values(all.into_iter(), HostValue::failed())
-    }
-
-    pub(super) fn overrule_values(
+    /// A host's value is its no to every other. So for each of these that matches a grouped question, and
+    /// any that did so without leave, every group allows for another machine. Returns those hosts.
+    pub fn allow_for_other_values(
         &mut self,
-        hosts: impl Iterator<Item = AgentId>,
-        instead: HostValue,
+        doubted: impl Iterator<Item = AgentId>,
     ) -> Vec<AgentId> {
-        let Some(named) = &self.asked.named else { return Vec::new() };
-        let instead = instead.fingerprint(&self.asked.query.digest());
-        let differs = |&it: &AgentId| {
-            self.receipts.verdict(it, self.asked.index) == Some(Verdict::Match)
-                && self.receipts.fingerprint(it, named.slot).unwrap_or_default() != instead
+        let all = BTreeSet::from_iter(doubted.chain(self.receipts.without_leave()));
+        let has_a_value = |&it: &AgentId| {
+            self.asked.named.is_some()
+                && self.receipts.verdict(it, self.asked.index) == Some(Verdict::Match)
         };
-        let hosts = Vec::from_iter(hosts.filter(differs));
-        self.overruled.extend(hosts.iter().map(|&it| (it, instead)));
-        // What they signed is no longer their value.
-        let Sampled { matches, witnesses, not_awaited, .. } = &mut self.sampled;
-        witnesses.retain(|(witness, _)| !self.overruled.contains_key(&witness.agent));
-        not_awaited.extend(matches.iter().filter(|it| self.overruled.contains_key(it)));
+        let hosts = Vec::from_iter(all.into_iter().filter(has_a_value));
+        self.twins = hosts.len() as u32;
         hosts
     }
 

@@ -44,8 +44,10 @@ pub struct Collected {
     earlier: EarlierMatches,
     /// How many hosts in scope have clones, and did not say that they match.
     distrusted: u32,
-    /// The matches whose values cannot be believed, and the fingerprint of the group that they go into.
-    overruled: HashMap<AgentId, Fingerprint>,
+    /// How many matches may each be another machine too, with another value.
+    twins: u32,
+    /// The matches whose agents are too old for their values to count.
+    overruled: AgentSet,
     /// How many machines that the registry lacks could match, and whether there may be more.
     unregistered: u32,
     is_registry_incomplete: bool,
@@ -138,7 +140,8 @@ impl Collected {
             receipts,
             earlier,
             distrusted: 0,
-            overruled: HashMap::new(),
+            twins: 0,
+            overruled: AgentSet::default(),
             unregistered: 0,
             is_registry_incomplete: false,
             parts_not_awaited: Vec::new(),
@@ -219,9 +222,9 @@ impl Collected {
         let is_grouped = self.asked.options.group_by.is_some();
         let ruled_out = hosts.unknown().filter(|&it| is_grouped && !is_in_scope(it)).collect();
         let groups = self.asked.named.as_ref().map(|Named { slot, texts, .. }| {
-            let fingerprint = |agent| match self.overruled.get(&agent) {
-                Some(&instead) => instead,
-                None => receipts.fingerprint(agent, *slot).unwrap_or_default(),
+            let fingerprint = |agent| {
+                let sent = receipts.fingerprint(agent, *slot);
+                sent.filter(|_| !self.overruled.contains(agent)).unwrap_or_default()
             };
             Grouping::of_fingerprints(hosts.matched.iter().map(fingerprint), texts).to_saved()
         });
@@ -373,7 +376,7 @@ impl Collected {
             in_unheard_stores: coverage.scope.absent() as u32,
             dormant: sets.dormant.len() as u32,
             dormant_in_scope: dormant.map(|it| it.len() as u32).sum(),
-            unregistered: self.unregistered,
+            unregistered: self.unregistered + self.twins,
             registry_incomplete: self.is_registry_incomplete,
             open_ended: self.is_registry_incomplete,
             ..coverage

@@ -1,9 +1,9 @@
 //! Agents that were too old to read the sweep, or to read its question rightly.
 
 use tallyproof_registry::AgentId;
-use tallyproof_sketch::{AgentSet, Doubt, Warning, values::HostValue};
+use tallyproof_sketch::{AgentSet, Doubt, Fingerprint, Verdict, Warning};
 
-use super::Collected;
+use super::{Collected, Sampled};
 
 const MAX_NAMED: usize = 10;
 
@@ -30,7 +30,18 @@ impl Collected {
 
     /// Their matches go into the group of agents that are too old, of which the answer warns.
     pub fn take_no_value_from_old_agents(&mut self, too_old: &AgentSet) {
-        self.overrule_values(too_old.iter(), HostValue::too_old());
+        let Some(named) = &self.asked.named else { return };
+        // Zeros are the fingerprint of that group.
+        let has_a_value = |&it: &AgentId| {
+            self.receipts.verdict(it, self.asked.index) == Some(Verdict::Match)
+                && self.receipts.fingerprint(it, named.slot).unwrap_or_default()
+                    != Fingerprint::default()
+        };
+        self.overruled = too_old.iter().filter(has_a_value).collect();
+        // What they signed is no longer their value.
+        let Sampled { matches, witnesses, not_awaited, .. } = &mut self.sampled;
+        witnesses.retain(|(witness, _)| !self.overruled.contains(witness.agent));
+        not_awaited.extend(matches.iter().filter(|&it| self.overruled.contains(it)));
     }
 
     fn some_names(&self, all: &[AgentId]) -> Option<String> {
