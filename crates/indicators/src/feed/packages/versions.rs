@@ -245,7 +245,7 @@ fn are_apart(open: &Span, other: &Span, scheme: Scheme) -> bool {
         _ => (ends[0].filter(|it| !is_upper(it.0)), Some(&open[0])),
     };
     start.zip(end).is_some_and(|(start, end)| {
-        !are_in_order(start, end, scheme) && !(is_open(other) && start.1 == end.1)
+        !(are_in_order(start, end, scheme) || is_open(other) && start.1 == end.1)
     })
 }
 
