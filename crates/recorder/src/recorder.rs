@@ -155,13 +155,16 @@ impl Recorder {
                 None => break,
                 Some(Event::Ran(run, script)) => {
                     let since_boot_ms = run.seen.first;
-                    let started =
-                        script.map(|script| Started { run: run.clone(), script, since_boot_ms });
-                    match started.map(|it| self.scripts.try_send(it)) {
-                        None => {}
-                        Some(Ok(())) => self.scripts_sought += 1,
-                        Some(Err(TrySendError::Full(it) | TrySendError::Disconnected(it))) => {
-                            self.hashes.record(it.without_a_file(), processes);
+                    if let Some(script) = script {
+                        match self.scripts.try_send(Started {
+                            run: run.clone(),
+                            script,
+                            since_boot_ms,
+                        }) {
+                            Ok(()) => self.scripts_sought += 1,
+                            Err(TrySendError::Full(it) | TrySendError::Disconnected(it)) => {
+                                self.hashes.record(it.without_a_file(), processes);
+                            }
                         }
                     }
                     self.hashes.record(run, processes);

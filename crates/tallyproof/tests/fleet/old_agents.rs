@@ -70,3 +70,18 @@ fn an_agent_that_was_rolled_back_gets_no_leave_while_it_passes_for_the_later_rel
     eventually("it has leave", || old.send(&rig.client, 0).is_ok_and(|it| it.status == 200));
     assert!(!passes_for_new(&rig));
 }
+
+#[test]
+// Known bug (degraded): journal/bugs/r4-old-agent-leaves-groups-incomplete.md
+#[should_panic(expected = "one old agent spoils it")]
+fn one_old_agent_leaves_a_grouped_answer_verified() {
+    let rig = Rig::start(3, 1, 4);
+    let mut answer = Value::Null;
+    eventually("its value is set aside", || {
+        claim_version(&rig, "h3", "0.2.1");
+        let grouped = json!({ "where": "true", "group_by": "version(patch) == '7.2'" });
+        answer = rig.client.post("/v1/queries", &grouped).unwrap().json().unwrap();
+        answer["groups"].as_array().is_some_and(|all| all.iter().any(|it| it["too_old"] == true))
+    });
+    assert_eq!(answer["status"], "verified", "one old agent spoils it");
+}
