@@ -18,6 +18,8 @@ use crate::terms::HuntId;
 /// After this many tries in vain, a host gets only a request for nothing, this often.
 const TRIES: u8 = 8;
 const PROBE_EVERY: Duration = Duration::from_secs(4);
+/// The longest round trip that a host's tries are spread out for.
+const LONGEST_TRIP: Duration = Duration::from_secs(60);
 
 /// A host that has sent this many pieces is asked only once a second. A stolen one could otherwise
 /// keep its store's line to itself, by never finishing.
@@ -33,6 +35,8 @@ pub struct Talk {
     /// The requests since it last sent any of an answer. A path may pass only short datagrams.
     fruitless: u8,
     pieces: u16,
+    /// The round trip of the reply that ended its last silence. It may be far slower than its store.
+    trip: Duration,
     phase: Phase,
     /// When the first of the requests that are now open was sent.
     opened: Moment,
@@ -81,6 +85,7 @@ impl Talk {
             tries: 0,
             fruitless: 0,
             pieces: 0,
+            trip: Duration::ZERO,
             phase: Phase::Ready,
             opened: Moment::default(),
             unsettled: Vec::new(),
@@ -120,7 +125,11 @@ impl Talk {
         self.fruitless = self.fruitless.saturating_add(1);
         match self.phase {
             Phase::Probed => PROBE_EVERY,
-            _ => self.pause() + Duration::from_millis(50) * u32::from(self.tries - 1),
+            // The tries must outlast a round trip, since no reply counts after them.
+            _ => {
+                let spread = 2 * self.trip / TRIES.into();
+                self.pause() + spread + Duration::from_millis(50) * u32::from(self.tries - 1)
+            }
         }
     }
 
@@ -203,6 +212,7 @@ impl Talk {
             // The host is back, or no longer has the reply.
             Phase::Probed | Phase::Fetching(..) if count == 1 => {
                 (self.phase, self.tries) = (Phase::Ready, 0);
+                self.trip = Duration::from_millis(now_ms - echo_ms).min(LONGEST_TRIP);
                 return Some(true);
             }
             Phase::Probed | Phase::Fetching(..) => return None,

@@ -318,3 +318,14 @@ fn a_reply_is_dated_by_its_request_however_late_it_is_read() {
     let answered = Reply::unpack(&reply).unwrap().answers[0].hunt;
     assert_eq!([5100, 9000].map(|it| Stamp::read(answered, it)), [Some(Stamp(5000)), None]);
 }
+
+#[test]
+fn a_host_that_is_far_slower_than_its_store_gets_through() {
+    for seed in 0..10 {
+        let mut world = World::new((0..100).map(|_| json!({})), seed);
+        world.delay = |host| Duration::from_secs(if host.0 == 99 { 3 } else { 0 });
+        world.start("true", None);
+        world.run(Duration::from_secs(40));
+        assert_eq!(world.results(0).matched.len(), 100, "seed {seed}");
+    }
+}

@@ -34,6 +34,8 @@ pub struct World {
     pub bytes: [usize; 2],
     /// Whether a datagram of this size, to or from this host, gets through.
     pub passes: fn(AgentId, usize) -> bool,
+    /// How much longer a datagram to or from this host takes.
+    pub delay: fn(AgentId) -> Duration,
     /// Every datagram that the collector has been handed.
     pub replies: Vec<Vec<u8>>,
     querier: SocketAddr,
@@ -88,6 +90,7 @@ impl World {
             limits: Limits::ONE_HUNT,
             bytes: [0; 2],
             passes: |_, _| true,
+            delay: |_| Duration::ZERO,
             replies: Vec::new(),
             querier: direct_address(address).unwrap(),
             in_flight: VecDeque::new(),
@@ -158,7 +161,9 @@ impl World {
             self.bytes[usize::from(addressee(datagram).is_none())] += datagram.len() + HEADER_BYTES;
             let agent = AgentId(tallyproof_protocol::wire::Frame::parse(datagram).unwrap().id);
             if self.rng.random_bool(0.8) && (self.passes)(agent, datagram.len()) {
-                self.in_flight.push_back((self.now + ONE_WAY, datagram.into()));
+                let due = self.now + ONE_WAY + (self.delay)(agent);
+                let place = self.in_flight.partition_point(|it| it.0 <= due);
+                self.in_flight.insert(place, (due, datagram.into()));
             }
         }
     }
