@@ -25,7 +25,7 @@ use tokio::time::{sleep, timeout};
 
 use super::batches::with_batch;
 use super::matched;
-use super::stored::{Definition, batch_key, now_s};
+use super::stored::{self, Definition, batch_key, now_s};
 
 /// A hunt leaves the memory once it has not been used for this long, or so many closed ones have since.
 const KEPT_FOR: Duration = Duration::from_secs(120);
@@ -56,6 +56,7 @@ pub struct Shelf {
     pub outsiders: Arc<Outsiders>,
     clones: Arc<Clones>,
     builds: Arc<Builds>,
+    started: Instant,
     doubted: Mutex<Option<(Instant, Hosts)>>,
     loaded: Mutex<HashMap<HuntId, Entry>>,
     /// As of a revision of their table.
@@ -139,6 +140,7 @@ impl Shelf {
             outsiders: standing.outsiders.clone(),
             clones: standing.clones.clone(),
             builds: standing.builds.clone(),
+            started: Instant::now(),
             doubted,
             loaded,
             definitions,
@@ -294,7 +296,8 @@ impl Shelf {
             0 => it.at_s,
             _ => now_s.max(it.at_s),
         });
-        Standing { now_s, on_since_s, is_doubted: doubted.contains(agent.0) }
+        let watched_since_s = stored::now_s(&self.ledger) - self.started.elapsed().as_secs() as i64;
+        Standing { now_s, on_since_s, watched_since_s, is_doubted: doubted.contains(agent.0) }
     }
 
     /// The hosts whose no cannot be believed just now.

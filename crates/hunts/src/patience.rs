@@ -37,6 +37,8 @@ pub struct Standing {
     /// When it was asked, which may be long before its answer is read.
     pub now_s: i64,
     pub on_since_s: i64,
+    /// When this querier started. A restore or a rollback may have lost what the host said before that.
+    pub watched_since_s: i64,
     /// Another machine may be the host, so its no proves nothing.
     pub is_doubted: bool,
 }

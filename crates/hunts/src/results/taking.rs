@@ -116,9 +116,10 @@ impl Results {
         }
     }
 
-    /// `None` unless the host matched, and its present run has said no. Times are rounded down.
+    /// `None` unless the host matched, and its present run has said no while it was watched. Times are rounded down.
     fn no_lasts_at_s(&self, agent: AgentId, host: Standing) -> Option<i64> {
-        let since_s = self.saying_no.get(&agent).filter(|&&it| it >= host.on_since_s)?;
+        let earliest_s = host.on_since_s.max(host.watched_since_s);
+        let since_s = self.saying_no.get(&agent).filter(|&&it| it >= earliest_s)?;
         Some(since_s + self.patience.settle.seconds().unwrap_or(0) + 1)
     }
 

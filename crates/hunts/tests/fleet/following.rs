@@ -24,7 +24,7 @@ fn hunt(settle: Settle, until_no: bool) -> Results {
 
 /// Both in seconds from the hunt's start.
 fn at(now_s: i64, on_since_s: i64) -> Standing {
-    Standing { now_s: STARTED_S + now_s, on_since_s: STARTED_S + on_since_s, is_doubted: false }
+    Standing { now_s: STARTED_S + now_s, on_since_s: STARTED_S + on_since_s, ..<_>::default() }
 }
 
 fn yes() -> Outcome<Sent> {
@@ -153,6 +153,17 @@ fn a_match_ends_only_on_a_no_that_has_lasted_in_one_run() {
         }
         assert_eq!(answer(&mut hunt, no(), at(2601, on_since_s)), [0, 1, 0, 0]);
         assert!(hunt.is_done());
+    }
+}
+
+#[test]
+fn a_no_from_before_the_querier_started_has_not_lasted() {
+    let mut hunt = hunt(Settle::USUAL, true);
+    answer(&mut hunt, yes(), at(1, -9000));
+    answer(&mut hunt, Outcome::NoMatch, at(1000, -9000));
+    for (now_s, matched) in [(2000, 1), (2300, 1), (2601, 0)] {
+        let host = Standing { watched_since_s: STARTED_S + 1990, ..at(now_s, -9000) };
+        assert_eq!(answer(&mut hunt, Outcome::NoMatch, host)[0], matched);
     }
 }
 
