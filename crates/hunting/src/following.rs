@@ -43,19 +43,21 @@ pub async fn follow(
     let scope = scope((ledger, overlay), &terms, "querier:hunts").await?;
     let (shelf, definition, hunt) = (Arc::clone(shelf), definition.clone(), Arc::clone(hunt));
     let change = run_blocking(move || {
-        let (hosts, number, batch) = {
+        let (hosts, ever_matched, number, batch) = {
             let results = hunt.results();
-            (results.hosts(), results.next_batch(), results.empty_batch(now_s(&shelf.ledger)))
+            let batch = results.empty_batch(now_s(&shelf.ledger));
+            (results.hosts(), results.ever_matched.clone(), results.next_batch(), batch)
         };
         let has_ended = |it: &AgentId| registry.agents.get(it.index()).map(|it| it.until.is_some());
         let ended = hosts.iter().map(AgentId).filter(|it| has_ended(it) == Some(true));
-        let successors = Vec::from_iter(
+        let enrolled = scope.agents().filter(|it| has_ended(it) == Some(false));
+        let enrolled = Hosts::from_iter(enrolled.map(|it| it.0));
+        let mut successors = Vec::from_iter(
             ended.filter_map(|it| Some((it, shelf.fleet.successor(&registry, it)?))),
         );
-        let enrolled = scope.agents().filter(|it| has_ended(it) == Some(false));
-        let joined = Hosts::from_iter(enrolled.map(|it| it.0))
-            - hosts
-            - Hosts::from_iter(successors.iter().map(|it| it.1.0));
+        // A match that is moved out of the scope would say no by its labels alone, so it stays as it is.
+        successors.retain(|(old, new)| enrolled.contains(new.0) || !ever_matched.contains(old.0));
+        let joined = enrolled - hosts - Hosts::from_iter(successors.iter().map(|it| it.1.0));
         let followed = Followed { joined, successors, lists: revised, ..Followed::default() };
         if followed == Followed::default() {
             return Ok(None);

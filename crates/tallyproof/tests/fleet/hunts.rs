@@ -319,6 +319,24 @@ fn verified_rows(rig: &Rig, name: &str) -> Value {
 }
 
 #[test]
+fn a_match_that_is_moved_out_of_the_scope_counts_until_it_is_excused() {
+    let mut rig = Rig::start(3, 1, 1);
+    let names = [("named", format!("host == 'h0' && {QUESTION}")), ("all", QUESTION.into())];
+    for (name, question) in names {
+        rig.run(&["hunt", "start", name, &question, "--until-no", "--settle", "1s"]);
+        await_field(&rig, name, "matched", 1);
+    }
+    assert!(rig.stop("h0", Signal::TERM));
+    rig.run(&["enrol", "agent", "--move", "--host", "lane", "--store", "s0", "--dir", "h0"]);
+    rig.set_facts("h0", json!({"patch": "none"}));
+    rig.launch("h0");
+    await_field(&rig, "all", "cleared", 1);
+    assert_eq!(rig.run(&["hunt", "show", "named", "--hosts", "matched"]), "h0");
+    rig.run(&["hunt", "excuse", "named", "h0"]);
+    assert_eq!(await_field(&rig, "named", "state", "closed")["failed"], 1);
+}
+
+#[test]
 fn a_hunt_until_no_follows_its_lists_a_renamed_match_and_a_new_host() {
     let mut rig = Rig::start(3, 1, 2);
     let publish = |rig: &Rig, entries: &[&str]| {
