@@ -23,14 +23,19 @@ pub fn question(ledger: &Ledger, monitor: &Definition) -> Result<String, Refusal
     })
 }
 
-/// The most that it could ask once the list `name` has been published, whatever that holds.
-pub fn question_with(monitor: &Definition, lists: &[PublishedList], name: &str) -> String {
+/// The most that it could ask once the list `name` has been published, whatever that holds. That may be too
+/// long to compile, so its own question follows, and each test that it could make of that list.
+pub fn questions_with(monitor: &Definition, lists: &[PublishedList], name: &str) -> Vec<String> {
     let known = lists.iter().find(|it| it.name == name).map(|it| it.kind);
-    widened(monitor, lists, |family| {
+    let tests = |family: &str| -> Vec<_> {
         let fits =
             |&kind: &_| is_named_after(family, name, kind) && known.is_none_or(|it| it == kind);
         ListKind::ALL.into_iter().filter(fits).flat_map(|kind| any_tests(name, kind)).collect()
-    })
+    };
+    let mut questions = vec![widened(monitor, lists, tests), monitor.expression.clone()];
+    questions.dedup();
+    questions.extend(monitor.follows.iter().flatten().flat_map(|it| tests(it)));
+    questions
 }
 
 /// The lists of the family that the monitor follows, if `name` could be among them.
@@ -147,6 +152,7 @@ mod tests {
     use jiff::Timestamp;
     use serde_json::json;
     use tallyproof_api::token::{Role, Token};
+    use tallyproof_question::Question;
 
     use super::*;
 
@@ -195,6 +201,19 @@ mod tests {
             format!("{ADDRESSES} || my.{DOMAINS}"),
         ] {
             assert_eq!(after_revision(&other), other);
+        }
+    }
+
+    #[test]
+    fn a_monitor_reads_its_lists_though_its_wider_question_is_too_long() {
+        let all = advisory(&["addresses", "hashes"]);
+        let monitor =
+            set(&format!("host != '{}' && {ADDRESSES}", "x".repeat(680)), None, &all[..1]);
+        assert!(Question::compile(&asks(&monitor, &all)).is_err());
+        for name in ["aa", "aa_addresses", "aa_domains", "aa_hashes", "other"] {
+            let questions = questions_with(&monitor, &all, name);
+            let mut compiled = questions.iter().flat_map(|it| Question::compile(it));
+            assert_eq!(compiled.any(|it| it.lists().contains(&name.into())), name != "other");
         }
     }
 

@@ -192,12 +192,13 @@ fn check_change(
     owner: Option<&str>,
 ) -> Result<(), Refusal> {
     let lists = lists::all(ledger)?;
-    let monitors = tables::all(ledger, DEFINITIONS)?.into_iter().map(|it: Definition| {
+    let monitors = tables::all(ledger, DEFINITIONS)?.into_iter().flat_map(|it: Definition| {
         // A new list of a family that a monitor follows is for whoever owns the others.
         let extends_own =
             owner.is_none() && family::kin_of(name, &it, &lists).any(|it| by.is(&it.owner));
         let may_reword = extends_own || owners::check_change(by, &it).is_ok();
-        (format!("the monitor {}", it.name), may_reword, family::question_with(&it, &lists, name))
+        let questions = family::questions_with(&it, &lists, name).into_iter();
+        questions.map(move |question| (format!("the monitor {}", it.name), may_reword, question))
     });
     let named = tables::all(ledger, tables::QUESTIONS)?.into_iter().map(|it: NamedQuestion| {
         (format!("the question {}", it.name), by.may_act_for(&it.named_by), it.expression)
