@@ -696,3 +696,32 @@ fn a_number_that_json_lacks_is_not_given_as_null() {
         assert!(question.known_as_json(&host, &[], 99).is_err(), "{expression}");
     }
 }
+
+/// `None` if it fails on a host whose osquery table `q` has this one row.
+fn of_row(test: &str, row: Value) -> Option<bool> {
+    let facts = serde_json::from_value(json!({"osquery": {"q": [row]}})).unwrap();
+    let question = Question::compile(&format!("osquery.q.exists(row, {test})")).unwrap();
+    question.evaluate(&Host::new("h", "s", "r", facts)).ok()
+}
+
+#[test]
+// Known bug (wrong answer): journal/bugs/r4-osquery-number-against-text.md
+#[should_panic(expected = "denied the port that it has")]
+fn a_number_that_osquery_logs_as_a_number_is_not_denied_as_text() {
+    let test = "row.port == '4444'";
+    assert_eq!(of_row(test, json!({"port": "4444"})), YES);
+    assert_ne!(of_row(test, json!({"port": 4444})), NO, "denied the port that it has");
+}
+
+#[test]
+// Known bug (wrong answer): journal/bugs/r4-pattern-against-a-cut-name.md
+#[should_panic(expected = "denied the part that was cut")]
+fn a_pattern_does_not_deny_a_cut_name_in_a_row_with_no_column_of_a_process() {
+    let test = "row.name.matches('^kinsing-watchdog$')";
+    assert_eq!(of_row(test, json!({"name": "kinsing-watchdo", "pid": "7"})), FAILS);
+    assert_ne!(
+        of_row(test, json!({"name": "kinsing-watchdo"})),
+        NO,
+        "denied the part that was cut"
+    );
+}

@@ -205,3 +205,26 @@ fn a_value_still_names_ten_hosts_once_the_first_to_have_it_are_fixed() {
     assert_eq!(Vec::from_iter(hunt.texts.counts()), [(15, r#""a""#)]);
     assert_eq!(hunt.holders(r#""a""#, 15), Vec::from_iter((15..25).map(AgentId)));
 }
+
+#[test]
+// Known bug (wrong answer): journal/bugs/r4-second-match-keeps-its-first-value.md
+#[should_panic(expected = "kept its first value")]
+fn a_cleared_host_that_matches_a_revised_list_has_its_new_value() {
+    let values_after = |earlier: Vec<(Outcome<Sent>, i64)>| {
+        let mut hunt = hunt(Settle::USUAL, true);
+        for (outcome, now_s) in earlier {
+            answer(&mut hunt, outcome, at(now_s, -9000));
+        }
+        let lists = vec![ListVersion { name: "bad".into(), version: 2, digest: Bytes([2; 16]) }];
+        assert_eq!(
+            follow(&mut hunt, Followed { lists: Some(lists), ..<_>::default() }),
+            [0, 0, 0, 1]
+        );
+        let anew = Outcome::Match(Sent::Text(r#"["b"]"#.into()), None);
+        assert_eq!(answer(&mut hunt, anew, at(3000, -9000)), [1, 0, 0, 0]);
+        Vec::from_iter(hunt.texts.counts().map(|it| it.1.to_owned()))
+    };
+    assert_eq!(values_after(vec![(Outcome::NoMatch, 1)]), [r#""b""#]);
+    let cleared = vec![(yes(), 1), (Outcome::NoMatch, 1000), (Outcome::NoMatch, 2000)];
+    assert_eq!(values_after(cleared), [r#""b""#], "kept its first value");
+}

@@ -3,6 +3,8 @@
 
 mod asar;
 mod tar;
+#[cfg(test)]
+mod tests;
 mod zip;
 
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
