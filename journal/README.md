@@ -57,6 +57,7 @@ Entries name releases by their commits, and [the changelog](../CHANGELOG.md) has
 
 | Entry | What won | By how much |
 |---|---|---|
+| [spare-tunnels](spare-tunnels.md) | One spare tunnel to each querier that gives no reply by UDP | Where that port is blocked, a hidden host was counted in 20 of 20 answers, against 8. |
 | [flows](flows.md) | A flow for each store with one primary relay, over three relays at once | On the uneven fleet, 900 of 900 verified against 0 of 60, with a p99 of 3.0 s. The uniform fleet is slower than it was. |
 | [where-the-time-goes](where-the-time-goes.md) | The merged timing core, at 400,000 hosts | A median of 2.5 to 2.8 s, against 2.8 to 3.1. At 600 a minute, 896 of 900 verified against 660. |
 | [the-sweepers-thread](the-sweepers-thread.md) | Fewer lookups and recounts, found by replaying a sweeper's calls | A sweep takes about half as much of that thread. The aim was several times less. |
@@ -124,6 +125,8 @@ Entries name releases by their commits, and [the changelog](../CHANGELOG.md) has
 
 | Entry | What won | By how much |
 |---|---|---|
+| [older-agents](older-agents.md) | A table of the release that last changed each fact, with a fallback that believes no older agent | Four questions that gave a `certain` 0 during an upgrade now allow for the old host. |
+| [one-sender](one-sender.md) | One bounded sender for every webhook, which has all the guards | It mended five bugs that each sender had in part. |
 | [callers-say-what-they-mean](callers-say-what-they-mean.md) | Asking the caller, where two meanings send the same request | Plain scripts change in two rare cases. |
 | [changing-the-registry](changing-the-registry.md) | Batched versions, fetched as signed deltas | 50 of 50 answers right, at 1,000 changes a minute. |
 | [compacting-the-registry](compacting-the-registry.md) | A snapshot, over replaying every change | After a day, a backup of 65 MB against 366, and a start in under 1 s against 4. |
@@ -153,6 +156,9 @@ Entries name releases by their commits, and [the changelog](../CHANGELOG.md) has
 
 | Entry | What won | By how much |
 |---|---|---|
+| [every-reading-of-a-library](every-reading-of-a-library.md) | Knowing a library by its content, and keeping every reading | On real packages, 0 false noes in 396 questions, against 13. A patched host fails 4% of its verdicts. |
+| [reading-advisories-whole](reading-advisories-whole.md) | Readers that report whatever they leave over | Chosen by reasoning. |
+| [hunts-believe-a-no](hunts-believe-a-no.md) | Binding each reply to its request, and a no that has lasted | Seven ways to show a match as clean are gone. Hunts end up to ten minutes later. |
 | [bounded-questions](bounded-questions.md) | Our own metered evaluator, over the library's | The worst question takes 4.6 ms. A simple one takes 426 ns, against 1,066. |
 | [values](values.md) | Reading a version, an address or a name as an advisory means it | The order agrees with real `dpkg` and `rpm` on 6,000 pairs each. |
 | [what-a-host-has-seen](what-a-host-has-seen.md) | Lists that are known in part, over dropping them whole | A host confirms what it has seen, and fails on the rest. |
@@ -193,6 +199,8 @@ Entries name releases by their commits, and [the changelog](../CHANGELOG.md) has
 
 | Entry | What was done | What it found |
 |---|---|---|
+| [fixes-of-0.3.1](fixes-of-0.3.1.md) | The fixes since 0.3.0, tried by testers who had not written them | What they cost, and what has not been checked. |
+| [loosened-checks](loosened-checks.md) | Restoring 24 checks that had got looser | Most are strict again, or are expected failures. |
 | [hiding](hiding.md) | Every hostile mode, against outbreaks of every shape | No miss in 9,648 simulated answers. In 4.9%, the lost matches were only listed. |
 | [accounting-trials](accounting-trials.md) † | Every trial again, after the changes to retries | No match vanished. The first seconds of a hidden fifth are too slow, and loss in bursts gives false alarms. |
 | [attack-on-receipts](attack-on-receipts.md) | An attack by someone who had not written it | Twelve holes, all fixed, and five attacks that worked in part. |

@@ -1,6 +1,6 @@
 # One token's large answers or stalled uploads stopped everybody
 
-**State:** STATE
+**State:** partly fixed
 
 **Found by** two models, testing limits and access.
 
@@ -17,6 +17,6 @@
 
 **Test.** `a_volley_of_large_groups_is_cut_to_its_share_and_the_next_never_reaches_the_fleet`, `a_large_answer_crosses_once_however_often_its_caller_gives_up_and_tries_again`, `a_page_of_large_answers_ends_early_and_the_next_goes_on_from_there`, and those of `routes/uploads.rs`.
 
-RESULT
+On the real programs an admin now publishes beside the stalled uploads, and queriers stayed under 390 MB beside the script. But on three starved cores the other analyst still got only 5 of 76 answers, since the sweeps that fetched the texts passed for overload. [The figures on idle cores](../fixes-of-0.3.1.md) are the ones to go by.
 
 **Cost.** A token gets about eight answers of the largest size in 5 s, where a volley of 20 used to pass. The room for bodies is 320 MiB, and not 160, so that one token keeps what it had.
