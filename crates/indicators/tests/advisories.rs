@@ -249,6 +249,10 @@ fn every_row_of_a_file_is_taken_or_makes_the_check_incomplete() {
         (format!("{other}\n{ours}"), true),
         ("a,1.2.3\nPackage,Version\nb,9.9.9".into(), true),
         ("No,Package,Version\n#1,a,1.2.3\n2,b,9.9.9".into(), true),
+        (r#"{"a": "All versions", "b": "9.9.9"}"#.into(), true),
+        (json!({"packages": [other], "sources": [{"packages": ["a@1.2.3"]}]}).to_string(), true),
+        (json!([{"name": "b", "version": "9.9.9", "packages": ["a@1.2.3"]}]).to_string(), true),
+        (r#"{"a": "latest", "b": "9.9.9"}"#.into(), false),
         ("a 1.2.3\nPackage,Version\nb,9.9.9".into(), false),
         (json!({"packages": [other], "second_wave": ["a"]}).to_string(), false),
         (json!([other, {"name": "a", "bad": "1.2.3"}]).to_string(), false),
@@ -289,6 +293,14 @@ fn rows_with_the_fixes_of_several_branches_are_refused_unless_each_says_where_it
         read("Package,Fixed,Introduced\na,2.3.1,2.0\na,2.12.2,2.4"),
         "* a >=2.0 <2.3.1; * a >=2.4 <2.12.2"
     );
+}
+
+#[test]
+fn a_flaw_that_was_introduced_at_zero_has_no_lower_bound() {
+    for zero in ["0", "0.0.0", "v0.0.0"] {
+        let table = format!("Ecosystem,Package,Introduced,Fixed\nGo,example.org/a,{zero},0.17.0");
+        assert_eq!(read(&table), "Go example.org/a <0.17.0");
+    }
 }
 
 #[test]

@@ -343,6 +343,22 @@ fn a_range_is_whole_though_its_parts_are_on_several_lines_or_in_other_notations(
 }
 
 #[test]
+fn the_end_of_a_range_of_one_address_is_not_joined_to_the_next_range() {
+    for (feed, expected) in [
+        (
+            "start: 91.200.12.1\nend: 91.200.12.1\nstart: 45.1.1.1\nend: 45.1.1.9",
+            "91.200.12.1 45.1.1.1-45.1.1.9",
+        ),
+        (
+            "end: 45.1.1.1\nstart: 45.1.1.1\nend: 91.200.12.9\nstart: 91.200.12.1",
+            "45.1.1.1 91.200.12.1-91.200.12.9",
+        ),
+    ] {
+        assert_eq!(entries(&read(feed, None, None)), expected, "{feed}");
+    }
+}
+
+#[test]
 fn an_encoded_mail_is_refused_since_its_entries_may_be_broken() {
     let body = "In all of the cases that we have seen, the implant calls up 91.200.12.1".to_owned();
     for feed in [

@@ -151,7 +151,11 @@ impl AcrossLines {
     ) -> bool {
         let fields = [(open.1.as_str(), open.2.as_str().into()), (own.1, own.2.into())];
         let range = by_labels(&fields).filter(|it| !has_host_bits(it));
-        let all = range.as_deref().and_then(Addresses::parse).filter(|it| span(it) > 0);
+        let all = range.as_deref().and_then(Addresses::parse);
+        // A range of one address has its entry, and neither of its ends is the next range's.
+        if all.as_ref().is_some_and(|it| span(it) == 0) {
+            return true;
+        }
         let usual = range.and_then(|it| ListKind::Addresses.usual(&it).ok());
         let Some((all, usual)) = all.zip(usual) else { return false };
         let is_sure = usual.contains('/') && is_block(&all)

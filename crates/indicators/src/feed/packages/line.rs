@@ -122,10 +122,13 @@ impl Line {
         let count = |wanted| columns.iter().filter(|it| **it == wanted).count();
         let versions = match [Column::Versions, Column::Unclear, Column::Introduced].map(count) {
             [0, ..] if count(Column::Fixed) > 0 => {
-                let starts = all(Column::Introduced).into_iter().map(|it| Ok(format!(">={it}")));
+                let starts = all(Column::Introduced);
                 let fixes = all(Column::Fixed).into_iter().map(versions::before_fix);
                 let flaw = || cells.iter().find_map(|it| FLAW.find(it)).map(|it| it.as_str());
-                line.fix_of = (starts.len() == 0).then(|| flaw().unwrap_or_default().into());
+                line.fix_of = starts.is_empty().then(|| flaw().unwrap_or_default().into());
+                // Zero means from the first, and Go's pseudo-versions come before 0.0.0.
+                let starts = starts.into_iter().filter(|it| !versions::is_zero(it));
+                let starts = starts.map(|it| Ok(format!(">={it}")));
                 starts.chain(fixes).collect::<Result<Vec<_>>>()?.join(" ")
             }
             [0, 0, 0] if is_of_indicators => String::new(),

@@ -141,7 +141,8 @@ impl Reader<'_> {
         let place = Place { ecosystem: ecosystem.as_deref().unwrap_or(place.ecosystem), ..place };
         let (name, before) = (text_under(Column::Name).next(), self.entries);
         let is_an_entry = |(key, value): &&(Cow<'_, str>, Json<'_>)| {
-            let are_versions = |it: String| versions::are_in(&it) || ["*", "all"].contains(&&*it);
+            let are_versions =
+                |it: String| versions::are_in(&it) || !it.is_empty() && versions::mean_every(&it);
             !Column::under(key).has_versions() && cell(*value).is_some_and(are_versions)
         };
         let row = columns_of_row(all).or_else(|| columns_under_a_name(all, place));
@@ -150,6 +151,9 @@ impl Reader<'_> {
         let is_empty = |it: Json<'_>| may_be_empty && cell(it).is_some_and(|it| it.is_empty());
         let entries = all.iter().filter(|it| is_an_entry(it) || is_empty(it.1)).count();
         let is_map = !place.is_aside && 2 * entries > all.len();
+        let may_be_a_map = row.is_none()
+            && all.iter().any(|it| is_an_entry(&it))
+            && all.iter().all(|it| is_an_entry(&it) || is_empty(it.1) || it.1.scalar().is_some());
         let row = row.filter(|_| !is_map);
         for (key, value) in all {
             let column = Column::under(key);
@@ -157,12 +161,13 @@ impl Reader<'_> {
             let inner = Place {
                 key,
                 ecosystem: if is_of_an_ecosystem { key } else { place.ecosystem },
-                is_aside: place.is_aside || ASIDE.is_match(key),
+                is_aside: place.is_aside && key != "packages" || ASIDE.is_match(key),
                 is_item: false,
                 depth: place.depth,
             };
             match cell(*value) {
                 // A row's other cells are notes. But it may have further lines or rows beneath it.
+                Some(_) if row.is_some() && key == "packages" => self.value(*value, inner)?,
                 Some(_) if row.is_some() && (place.is_item || column.has_versions()) => {}
                 Some(versions) if is_map || row.is_none() && is_alone(key, &versions, inner) => {
                     self.take(Ok(Line::new(key, &versions)), place)?;
@@ -174,6 +179,9 @@ impl Reader<'_> {
                     let is_a_title = place.depth == 1 && key == "name";
                     let name = value.text().filter(|_| !is_a_title);
                     name.inspect(|it| self.doubt(it, place));
+                }
+                Some(text) if may_be_a_map && value.is_text() && text != place.ecosystem => {
+                    self.doubt(&format!("{key} {text}"), inner);
                 }
                 _ if row.is_some() && place.is_item && column != Column::Name => {
                     self.value(*value, Place { is_aside: true, ..inner })?;

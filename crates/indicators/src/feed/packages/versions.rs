@@ -51,12 +51,20 @@ pub type Span = Vec<Limit>;
 
 /// A version is meant if it is in any of them.
 pub fn spans(cell: &str, scheme: Scheme) -> Result<Vec<Span>> {
-    if EVERY.contains(&&*cell.trim().to_lowercase()) {
+    if mean_every(cell) {
         return Ok(vec![Span::new()]);
     }
     read(cell.trim(), scheme).with_context(|| {
         format!("{:?} is neither versions nor a range such as `>=1.2 <1.4`", start_of(cell))
     })
+}
+
+pub fn mean_every(cell: &str) -> bool {
+    EVERY.contains(&&*cell.trim().to_lowercase())
+}
+
+pub fn is_zero(version: &str) -> bool {
+    numbers(version.trim_start_matches(['v', 'V'])).is_some_and(|it| it.iter().all(|it| *it == 0))
 }
 
 /// Whether a text that nothing labels is likely to give versions.
