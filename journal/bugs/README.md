@@ -496,6 +496,7 @@ Models found these, in `57f6bfec` or in the fixes since. [What the fixes cost](.
 | [A mended host matches the record for another module stream](r4-module-streams.md) | open |
 | [A number that osquery logs as a number is denied as text](r4-osquery-number-against-text.md) | open |
 | [A record with Go's `custom_ranges` means every version](r4-go-custom-ranges.md) | open |
+| [After a restore, a monitor fires by an earlier question](r4-restore-fires-by-an-earlier-question.md) | open |
 | [One flaw's entry hides that another's record left a release out](r4-one-flaw-hides-a-left-out-release.md) | open |
 | [One old agent makes a grouped answer `incomplete`](r4-old-agent-leaves-groups-incomplete.md) | open |
 | [Relays can hide the matches of an answer that was lost with its sweeper](r4-unsaved-answer-teaches-no-successor.md) | open |
@@ -503,6 +504,7 @@ Models found these, in `57f6bfec` or in the fixes since. [What the fixes cost](.
 | [Any analyst could change the lists of a monitor with a long question](r4-long-monitor-lost-the-guard-of-its-lists.md) | partly fixed |
 | [Every answer of a large, healthy fleet said that the direct path was down](r4-every-answer-doubted-the-direct-path.md) | partly fixed |
 | [One token's large answers or stalled uploads stopped everybody](r4-bytes-were-not-charged.md) | partly fixed |
+| [Two of the fixes of restores had costs that nobody meant](r4-restore-fixes-regressions.md) | partly fixed |
 | [`session end --made end` spared what a person made under another name](r4-made-under-another-name.md) | partly fixed |
 | [A closed hunt was read with the present state](r4-closed-hunts-read-with-the-present.md) | fixed |
 | [A connection that sent nothing in the period was denied](r4-quiet-connection-denied.md) | fixed |

@@ -87,6 +87,10 @@ impl<'a> Merge<'a> {
                     lost.extend(self.lost_in(table, "ledger's setting")?)
                 }
                 InRestore::Kept => change = self.with_table(change, table)?,
+                // They only add names to a warning that such a hunt has anyway.
+                InRestore::KeptLatest(_) if table == tables::HUNT_FIRST_MATCHES => {
+                    change = self.with_table(change, table)?
+                }
                 InRestore::KeptLatest(what) => {
                     change = self.with_table(change, table)?;
                     if self.kept.left_out.get(table.name()) > Some(&self.known_here) {
