@@ -501,6 +501,7 @@ Models found these, in `57f6bfec` or in the fixes since. [What the fixes cost](.
 | [One old agent makes a grouped answer `incomplete`](r4-old-agent-leaves-groups-incomplete.md) | open |
 | [Relays can hide the matches of an answer that was lost with its sweeper](r4-unsaved-answer-teaches-no-successor.md) | open |
 | [`matches` denies a cut name in a row with no column of a process](r4-pattern-against-a-cut-name.md) | open |
+| [A script that ran was recorded only with its interpreter's hash](r4-scripts-hash-denied.md) | partly fixed |
 | [Any analyst could change the lists of a monitor with a long question](r4-long-monitor-lost-the-guard-of-its-lists.md) | partly fixed |
 | [Every answer of a large, healthy fleet said that the direct path was down](r4-every-answer-doubted-the-direct-path.md) | partly fixed |
 | [One token's large answers or stalled uploads stopped everybody](r4-bytes-were-not-charged.md) | partly fixed |
@@ -525,6 +526,7 @@ Models found these, in `57f6bfec` or in the fixes since. [What the fixes cost](.
 | [A large jar that a server still ran counted as mended](r4-large-open-jar.md) | fixed |
 | [A late keepsake undoes a choice of the backup's own value](r4-late-keepsake-undoes-the-backups-value.md) | fixed |
 | [A leader that could not be called, or had a slow disk, stayed leader](r4-leader-that-cannot-be-called.md) | fixed |
+| [A map of packages lost members, and a flaw from version 0 left out Go's pseudo-versions](r4-map-of-packages-lost-members.md) | fixed |
 | [A map that held a gap, and infinity, were given as exact values](r4-part-given-as-a-whole-value.md) | fixed |
 | [A match that was moved out of a hunt's scope was shown as cleared](r4-moved-match-cleared-by-its-labels.md) | fixed |
 | [A match's signed row vanished once it was cleaned, moved or revoked](r4-hunts-hid-signed-rows.md) | fixed |
@@ -535,7 +537,6 @@ Models found these, in `57f6bfec` or in the fixes since. [What the fixes cost](.
 | [A restore turns a hunt's match into a clean result](r4-restore-cleans-a-hunt.md) | fixed |
 | [A restore undoes `querier move`](r4-restore-undoes-querier-moves.md) | fixed |
 | [A save was confirmed for bytes that were saved nowhere](r4-save-confirmed-for-other-bytes.md) | fixed |
-| [A script that ran was recorded only with its interpreter's hash](r4-scripts-hash-denied.md) | fixed |
 | [A search of a Maven name saw only one spelling](r4-search-of-a-maven-name.md) | fixed |
 | [A slow host in a quick store never answered a hunt](r4-slow-host-never-answered-a-hunt.md) | fixed |
 | [A source rpm was judged by a guessed epoch](r4-source-rpm-epoch.md) | fixed |
@@ -572,6 +573,7 @@ Models found these, in `57f6bfec` or in the fixes since. [What the fixes cost](.
 | [Removed relays that still run keep a restore locked](r4-removed-relays-lock-a-restore.md) | fixed |
 | [Revoking an infected host ended its alarm](r4-revoked-match-ends-its-alarm.md) | fixed |
 | [The SSH keys of a directory service's users were denied](r4-keys-of-directory-users.md) | fixed |
+| [The end of a range of one address was joined to the next range](r4-range-joined-to-the-next.md) | fixed |
 | [The scanner was named `exe`](r4-scanner-named-exe.md) | fixed |
 | [The warning that a change was not kept is missing, or false](r4-not-kept-warning-missing-or-false.md) | fixed |
 | [`--made end` spared a token that the thief had rotated under 0.2.1](r4-rotated-before-the-upgrade.md) | fixed |

@@ -1,6 +1,6 @@
 # A script that ran was recorded only with its interpreter's hash
 
-**State:** fixed
+**State:** partly fixed
 
 **Found by** a model testing the clients and connectors.
 
@@ -13,3 +13,4 @@
 **Test.** `crates/recorder/tests/kernel/scripts.rs`.
 
 **Cost.** One more entry for each script. A brief one that was called by a relative path or in a container has no hash, so its host fails a question about hashes for that period.
+A model that tried the fix found that this is common: 20 of 20 brief runs of `./x.sh`, and 4 or 5 entries for one upgrade by dpkg. So `list check` of hashes is `incomplete` on ordinary hosts, where 0.3.0 gave a verified no. The fix stays, since a brief script that deletes itself is just what a dropper is, and that no was false. The exact probe would end the cost.
