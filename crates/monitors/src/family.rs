@@ -237,4 +237,17 @@ mod tests {
         }
         assert_eq!(asks(&set(ADDRESSES, None, &all), &all), ADDRESSES);
     }
+
+    #[test]
+    // Known bug (degraded): journal/bugs/r4-long-monitor-stops-as-its-advisory-grows.md
+    #[should_panic(expected = "outgrew a question")]
+    fn a_long_monitor_can_still_be_asked_once_its_advisory_gains_a_list() {
+        let all = advisory(&["addresses", "hashes"]);
+        let can_be_asked = |bytes, lists| {
+            let question = format!("host != '{}' && {ADDRESSES}", "x".repeat(bytes));
+            Question::compile(&asks(&set(&question, None, &all[..1]), lists)).is_ok()
+        };
+        assert!(can_be_asked(680, &all[..1]) && can_be_asked(100, &all));
+        assert!(can_be_asked(680, &all), "outgrew a question");
+    }
 }
