@@ -492,6 +492,7 @@ Models found these, in `57f6bfec` or in the fixes since. [What the fixes cost](.
 | [A jar that has its artifact's name nowhere in it is denied](r4-jar-without-its-name.md) | open |
 | [A large backup keeps its host from denying any library](r4-large-backup-spoils-every-no.md) | open |
 | [A library in a tar in xz is denied](r4-tar-in-xz.md) | open |
+| [A long monitor stops when its advisory gains a list](r4-long-monitor-stops-as-its-advisory-grows.md) | open |
 | [A mended host fails if another vendor names its package differently](r4-another-vendors-name.md) | open |
 | [A mended host matches the record for another module stream](r4-module-streams.md) | open |
 | [A number that osquery logs as a number is denied as text](r4-osquery-number-against-text.md) | open |
