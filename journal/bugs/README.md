@@ -531,6 +531,7 @@ Models found these, in `57f6bfec` or in the fixes since. [What the fixes cost](.
 | [A map that held a gap, and infinity, were given as exact values](r4-part-given-as-a-whole-value.md) | fixed |
 | [A match that was moved out of a hunt's scope was shown as cleared](r4-moved-match-cleared-by-its-labels.md) | fixed |
 | [A match's signed row vanished once it was cleaned, moved or revoked](r4-hunts-hid-signed-rows.md) | fixed |
+| [A notice lapsed at once, just after all the clocks had stepped forward](r4-notice-lapsed-after-a-step-of-the-clocks.md) | fixed |
 | [A package that another had copied in was denied](r4-vendored-npm-package.md) | fixed |
 | [A process's name took in a sensitive argument](r4-name-took-in-an-argument.md) | fixed |
 | [A receiver that hung stopped the fleet's questions](r4-hung-webhook.md) | fixed |

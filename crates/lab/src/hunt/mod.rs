@@ -115,7 +115,7 @@ impl Run {
         // A leader's first sweeps wait longer.
         self.asking(ask_every, || thread::sleep(12 * ask_every));
         let ((), before) = self.asking(ask_every, || thread::sleep(30 * ask_every));
-        let (leader, used, began) = (self.lab.leader()?, self.used()?, Instant::now());
+        let (leader, used, began) = (self.await_leader()?, self.used()?, Instant::now());
         let (running, mut reached) =
             ((self.truth.hosts.len() - self.absent.len()) as u64, Vec::new());
         let (hunt, meanwhile) = self.asking(ask_every, || {
@@ -183,12 +183,23 @@ impl Run {
         names.iter().try_for_each(|name| self.stop(name))
     }
 
+    /// The queriers may be between two leaders, as after a kill.
+    fn await_leader(&self) -> Result<usize> {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        loop {
+            match self.lab.leader() {
+                Err(_) if Instant::now() < deadline => thread::sleep(Duration::from_millis(50)),
+                leader => return leader,
+            }
+        }
+    }
+
     fn morning(&self, off: &[usize]) -> Result<()> {
         self.start("night", json!({"where": "role == 'pos'", "select": SELECT}))?;
         let (queriers, mut shown) = (self.lab.manifest()?.queriers, BTreeSet::new());
         let mut spared = Vec::from_iter(0..queriers.len());
         for wave in off.chunks(off.len().div_ceil(queriers.len())) {
-            let leader = self.lab.leader()?;
+            let leader = self.await_leader()?;
             let victim = spared.remove(spared.iter().position(|&it| it == leader).unwrap_or(0));
             let (nodes, file) = (vec![queriers[victim].name.clone()], self.list(wave)?);
             let back = BTreeSet::from_iter(wave.iter().map(|&it| self.truth.hosts[it].name()));

@@ -14,7 +14,8 @@ use tallyproof_registry::AgentId;
 pub struct Entry {
     pub agent: AgentId,
     pub serial: u32,
-    /// When the entry was made, in Unix seconds, by the queriers' clocks together.
+    /// When the entry was made, in Unix seconds, by the queriers' clocks together, or its writer's if
+    /// that is later.
     pub at_s: i64,
     /// How long the host counts as switched off from `at_s`. 0 means that the host is on.
     pub lease_s: u32,

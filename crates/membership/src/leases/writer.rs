@@ -154,8 +154,9 @@ impl Leases {
     }
 
     /// The date of a new entry. Hunts go by how long a host has run, so no one clock may age it.
+    /// Nor may the others' readings, which lag for a moment when all the clocks step forward.
     pub(super) fn agreed_s(&self) -> i64 {
-        (self.ledger.agreed_time_ms() / 1000) as i64
+        now_s().max((self.ledger.agreed_time_ms() / 1000) as i64)
     }
 
     /// Compacts the log. Any querier could do this safely, but only the leader does, to avoid wasted

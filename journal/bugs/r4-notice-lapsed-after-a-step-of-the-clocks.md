@@ -1,0 +1,15 @@
+# A notice lapsed at once, just after all the clocks had stepped forward
+
+**State:** fixed
+
+**Found by** a full run of the tests, in which `a_store_that_is_over_a_fifth_of_the_fleet_may_not_open_as_late` failed by chance.
+
+**How it showed.** The queriers' clocks went on by a week, a host gave notice of switching off, and every answer was `suspect` with that host unheard.
+
+**Cause,** from the logs and by reading. Since a fix to hunts, notices are dated by the middle one of the clocks. The others' readings are up to a second or so old, so the notice was dated a week back. It lapses by each querier's own clock.
+
+**Fix.** A notice has the later of the two times. A later date only makes a hunt wait longer for that host.
+
+**Test.** That one meets it only by chance.
+
+**Cost.** A fast clock delays a hunt by as much.
