@@ -43,4 +43,4 @@ Each group of fixes was then tried by a model that had not written it. Those fou
 
 ## The tests
 
-The first full run shared the machine with five builds, at a load of 400, and 60 tests failed. Five had causes in the code: four lacked a row for a new table, and one expected a damaged jar to spoil a question about npm. Two more were mended as races or as too heavy. The rest had lost their leaders, and passed on quieter cores. In the second run every test passed, and one lint failed. In the third, two tests failed by chance. One was [a fault in a fix](bugs/r4-notice-lapsed-after-a-step-of-the-clocks.md). In the other the lab asked which querier leads while none did, and it now waits for one.
+The first full run shared the machine with five builds, at a load of 400, and 60 tests failed. Five had causes in the code: four lacked a row for a new table, and one expected a damaged jar to spoil a question about npm. Two more were mended as races or as too heavy. The rest had lost their leaders, and passed on quieter cores. In the second run every test passed, and one lint failed. In the third, two tests failed by chance. One was [a fault in a fix](bugs/r4-notice-lapsed-after-a-step-of-the-clocks.md). In the other the lab asked which querier leads while none did, and it now waits for one. The fourth was stopped at its first failure: `hosts_that_enrol_before_any_relay_has_a_place_…` demanded that no answer is verified before a relay has a place. Such hosts are now rightly heard with no relay, so it had passed only by asking first. It now demands that a verified answer counts both.

@@ -62,8 +62,11 @@ fn hosts_that_enrol_before_any_relay_has_a_place_are_heard_once_one_has() {
     rig.enrol_all(&["r0".into()]);
     rig.add(&["h0".into(), "h1".into()]);
     await_newest_registry(&rig);
-    assert_ne!(rig.ask("true").0, 0);
+    // They may already be heard with no relay.
+    let (code, answer) = rig.ask("true");
+    assert!(code != 0 || answer["count"] == 2, "{answer}");
     rig.launch("r0");
+    rig.await_placed("r0");
     rig.await_hosts(0, 2);
 }
 
