@@ -221,7 +221,11 @@ impl<'a, S: Scope<'a>> Evaluation<'a, S> {
                 self.chosen(map, key, member)
             }
             Node::Operator(operator, operands) => {
-                operator.apply(self.value(&operands[0])?, self.value(&operands[1])?, meter)
+                let (mut left, mut right) = (self.value(&operands[0])?, self.value(&operands[1])?);
+                if let Some(restored) = &meter.restored {
+                    [left, right] = restored.operands(*operator, [left, right], meter)?;
+                }
+                operator.apply(left, right, meter)
             }
             Node::Call(function, arguments) => self.call(function, arguments),
             Node::Matches(text, pattern) => match self.value(text)? {

@@ -17,8 +17,10 @@
 //! Text is compared letter for letter, unless the question spells a value that has other spellings
 //! (`spelled`), or the host's fact is a version or a name (`marks`). `texts` compares those.
 //! `list` has the published lists, which are too long to write in a question.
+//! `abridged` evaluates a question that has only fingerprints of its hashes.
 //! `partial` works out what the labels alone say about a host that has not answered.
 
+mod abridged;
 mod cause;
 mod cost;
 mod ecosystem;
@@ -62,6 +64,7 @@ mod texts;
 mod value;
 mod version;
 
+pub use abridged::{HEX_RUN, PrintKey};
 pub use cause::Cause;
 pub use ecosystem::Ecosystem;
 pub use error::{EvalError, QuestionError};
@@ -98,6 +101,8 @@ pub struct Question {
     lists: Vec<String>,
     reads_history: bool,
     demand: on_demand::Demand,
+    /// Only an abridged question has any.
+    stand_ins: Option<std::sync::Arc<abridged::StandIns>>,
     /// Only a querier needs these two.
     known_lists: KnownLists,
     shared: std::sync::OnceLock<partial::Shared>,
@@ -123,6 +128,7 @@ impl Question {
             package_names,
             reads_history,
             demand: Default::default(),
+            stand_ins: None,
             known_lists: Vec::new(),
             shared: Default::default(),
             sought: Default::default(),
@@ -137,8 +143,16 @@ impl Question {
 
     /// Like [`Self::evaluate`]. A host that lacks one of the question's lists never says no.
     pub fn evaluate_with(&self, host: &Host, lists: Lists<'_>) -> Result<bool, EvalError> {
-        let meter = meter::Meter::for_host(host);
-        let mut verdict = self.verdict(host, lists, &meter);
+        self.evaluate_restoring(host, lists, &mut Vec::new())
+    }
+
+    fn evaluate_on(
+        &self,
+        host: &Host,
+        lists: Lists<'_>,
+        meter: &meter::Meter,
+    ) -> Result<bool, EvalError> {
+        let mut verdict = self.verdict(host, lists, meter);
         for (in_sources, [fact, _]) in [false, true].into_iter().zip(installed::VERSIONS) {
             if let Some(names) = &self.package_names
                 && matches!(verdict, Ok(false) | Err(EvalError::MissingKey(_)))
@@ -148,9 +162,9 @@ impl Question {
                     in_sources,
                     (&self.plan, names),
                     lists,
-                    &meter,
+                    meter,
                 )?
-                && self.verdict(&other, lists, &meter) != verdict
+                && self.verdict(&other, lists, meter) != verdict
             {
                 let error = match in_sources {
                     _ if names.iter().any(|it| source_names::without_architecture(it) != it) => {

@@ -93,6 +93,28 @@ impl Mark {
         Self::Version(Rules::of(Scheme::Library(Ecosystem::PyPI))),
         Self::Version(Rules::of(Scheme::Library(Ecosystem::Go))),
     ];
+
+    /// Whether a text with this mark can equal a hash only if it has all of that hash's digits, as they are.
+    pub fn spells_hashes_out(self) -> bool {
+        match self {
+            Self::AnyCase | Self::Domain | Self::Time | Self::Number => true,
+            Self::Version(_) | Self::System | Self::Library(_) => false,
+            Self::LongName | Self::CutName | Self::MaybeCutName | Self::Program => false,
+        }
+    }
+}
+
+/// The same for every mark that a fact or member of this name, or an item of it, can have. Packages aside.
+pub fn spells_hashes_out(key: &[u8]) -> bool {
+    !may_name_a_process(key)
+        && ![&b"version"[..], b"kernel", b"kernel_upstream", b"kernel_modules", b"id"]
+            .iter()
+            .any(|it| key.eq_ignore_ascii_case(it))
+}
+
+fn may_name_a_process(key: &[u8]) -> bool {
+    let key = String::from_utf8_lossy(key).to_lowercase();
+    ["name", "proc", "comm", "parent"].iter().any(|it| key.contains(it))
 }
 
 /// What the name of a fact or a member says of its texts.
@@ -177,15 +199,11 @@ fn mark_columns(row: Value<'_>, is_windows: bool, edits: &mut Edits) {
     edits.take_keys_for_columns(row);
     for (key, value) in (0..columns.len()).map(|at| columns.entry(at)) {
         let Some(text) = value.text() else { continue };
-        let is_a_name = || {
-            let key = String::from_utf8_lossy(key).to_lowercase();
-            ["name", "proc", "comm", "parent"].iter().any(|it| key.contains(it))
-        };
         if number_in(text).is_some() {
             edits.mark(Some(value), Mark::Number);
         } else if text.len() == KEPT_NAME_BYTES
             && !is_windows
-            && is_a_name()
+            && may_name_a_process(key)
             && columns.get(b"version").is_none()
             && columns.get(&[key, b"_is_cut"].concat()).is_none()
         {

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use bumpalo::Bump;
 
 use crate::Host;
+use crate::abridged::Restored;
 use crate::error::{Failure, Outcome};
 
 /// A step is meant to take 10 ns or so. The `worst_questions` example checks the total.
@@ -29,6 +30,8 @@ pub struct Meter {
     /// The libraries that were costly to rule out, by their lists' addresses. Every Go program has
     /// `stdlib`, for which a list may have hundreds of entries.
     pub cleared: RefCell<BTreeSet<(usize, Vec<u8>)>>,
+    /// Only an abridged question has this.
+    pub restored: Option<Restored>,
 }
 
 impl Meter {
@@ -46,6 +49,7 @@ impl Meter {
             list_steps_left,
             scratch: Bump::new(),
             cleared: RefCell::default(),
+            restored: None,
         }
     }
 
@@ -56,6 +60,7 @@ impl Meter {
             list_steps_left: Cell::new(0),
             scratch: Bump::new(),
             cleared: RefCell::default(),
+            restored: None,
         }
     }
 

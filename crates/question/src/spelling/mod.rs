@@ -34,7 +34,7 @@ const DEFANGED: [(&str, &str); 11] = [
     ("[@]", "@"),
 ];
 /// The digits of MD5, SHA-1 and the SHA-2s, and of a MAC address.
-const HEX_LENGTHS: [usize; 7] = [12, 32, 40, 56, 64, 96, 128];
+pub(crate) const HEX_LENGTHS: [usize; 7] = [12, 32, 40, 56, 64, 96, 128];
 const HEX_LABELS: [&str; 7] = ["0x", "md5:", "sha1:", "sha224:", "sha256:", "sha384:", "sha512:"];
 const WINDOWS_ROOTS: [&str; 2] = [r"\\", "hkey_"];
 /// What Windows' own programs may put before a drive's letter.
@@ -164,7 +164,7 @@ pub(crate) fn strip_prefix_in_any_case<'a>(text: &'a str, prefix: &str) -> Optio
     start.eq_ignore_ascii_case(prefix).then_some(rest)
 }
 
-fn hex_digits(text: &str) -> Option<String> {
+pub(crate) fn hex_digits(text: &str) -> Option<String> {
     let labelled = HEX_LABELS.iter().find_map(|label| strip_prefix_in_any_case(text, label));
     let text = labelled.unwrap_or(text).trim_start_matches(['{', ' ']).trim_end_matches('}');
     let separator = text.chars().find(|it| !it.is_ascii_hexdigit()).unwrap_or(':');
