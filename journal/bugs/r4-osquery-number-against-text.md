@@ -1,6 +1,6 @@
 # A number that osquery logs as a number is denied as text
 
-**State:** open
+**State:** fixed
 
 **Found by** a model that was mending false no's.
 
@@ -8,6 +8,8 @@
 
 **Cause.** A column's text is also read as a number, but its number is not also read as text.
 
-**Fix.** Not made. `row.port == 4444` is right on both hosts.
+**Fix.** In a question that reads `osquery`, a number equals its digits, and 1 and 0 equal true and false. A column's fractions count as numbers too, and two numeric texts are ordered as numbers. Making text of every column would have broken arithmetic for those who log numbers.
 
-**Test.** `a_number_that_osquery_logs_as_a_number_is_not_denied_as_text`, which is expected to fail.
+**Test.** `a_column_compares_alike_whether_osquery_logs_it_as_text_or_as_a_number`.
+
+**Cost.** The rule also holds for other facts in such a question.

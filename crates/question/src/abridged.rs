@@ -115,7 +115,7 @@ impl Question {
         lists: Lists<'_>,
         restored: &mut Vec<String>,
     ) -> Result<bool, EvalError> {
-        let mut meter = Meter::for_host(host);
+        let (_, mut meter) = self.begin(host, lists);
         meter.restored =
             self.stand_ins.clone().map(|stand_ins| Restored { stand_ins, hashes: OnceCell::new() });
         let verdict = self.evaluate_on(host, lists, &meter);

@@ -8,7 +8,7 @@ use crate::list::{self, Lists};
 use crate::meter::Meter;
 use crate::plan::{Goal, Loop, Node};
 use crate::value::{List, Value};
-use crate::{Host, Question, begin, gaps, json};
+use crate::{Host, Question, gaps, json};
 
 impl Question {
     /// The first `limit` bytes of its value's JSON, and whether that is a list which may lack items:
@@ -22,7 +22,7 @@ impl Question {
         if let Node::Hits(_) = self.plan {
             return Ok((self.value_as_json_with(host, lists, limit)?, false));
         }
-        let ((given, meter), gaps) = (begin(host, lists), self.gaps(host, lists));
+        let ((given, meter), gaps) = (self.begin(host, lists), self.gaps(host, lists));
         let has_left_out = &Cell::new(false);
         let scope = Lenient { given, plan: &self.plan, has_left_out };
         let (value, has_gap) = gaps::known_value(&self.plan, scope, gaps.as_ref(), &meter)?;

@@ -100,6 +100,7 @@ pub struct Question {
     /// In order, each once.
     lists: Vec<String>,
     reads_history: bool,
+    reads_osquery: bool,
     demand: on_demand::Demand,
     /// Only an abridged question has any.
     stand_ins: Option<std::sync::Arc<abridged::StandIns>>,
@@ -122,6 +123,7 @@ impl Question {
         let reads_history = names.iter().any(|it| it == SEEN || it == FACT_GAPS);
         let question = Self {
             lists: list::uses::names(&plan),
+            reads_osquery: reads("osquery"),
             plan,
             names,
             reads_versions,
@@ -196,7 +198,7 @@ impl Question {
 
     /// The entries of lists that make the host match, in order: all that the budget allows to find.
     pub fn hits(&self, host: &Host, lists: Lists<'_>) -> Result<Vec<String>, EvalError> {
-        let ((given, meter), hits) = (begin(host, lists), list::hits::Hits::default());
+        let ((given, meter), hits) = (self.begin(host, lists), list::hits::Hits::default());
         let condition = if let plan::Node::Hits(it) = &self.plan { it } else { &self.plan };
         let value = evaluate::value(condition, evaluate::Noting(given, &hits), &meter)?;
         Ok(if matches!(value, value::Value::Bool(true)) { hits.take() } else { Vec::new() })
@@ -251,7 +253,7 @@ impl Question {
             json.truncate(json.floor_char_boundary(limit));
             return Ok(json);
         }
-        let ((given, meter), gaps) = (begin(host, lists), self.gaps(host, lists));
+        let ((given, meter), gaps) = (self.begin(host, lists), self.gaps(host, lists));
         let (value, has_gap) = gaps::known_value(&self.plan, given, gaps.as_ref(), &meter)?;
         let mut json = json::start_of(value, limit)?;
         if has_gap && json.ends_with(']') {
@@ -333,10 +335,12 @@ impl Question {
         *steps -= allowed - meter.steps_left();
         prospect
     }
-}
 
-/// What one evaluation starts with.
-#[inline(always)]
-fn begin<'a>(host: &'a Host, lists: Lists<'a>) -> (evaluate::Given<'a>, meter::Meter) {
-    (evaluate::Given { facts: host.facts(), lists }, meter::Meter::for_host(host))
+    /// What one evaluation starts with.
+    #[inline(always)]
+    fn begin<'a>(&self, host: &'a Host, lists: Lists<'a>) -> (evaluate::Given<'a>, meter::Meter) {
+        let mut meter = meter::Meter::for_host(host);
+        meter.is_about_osquery = self.reads_osquery;
+        (evaluate::Given { facts: host.facts(), lists }, meter)
+    }
 }

@@ -60,7 +60,7 @@ pub enum Mark {
     /// A domain or a host's name, whatever its ending.
     Domain,
     Time,
-    /// A whole number, which osquery has logged as text.
+    /// A number, which osquery has logged as text.
     Number,
     /// `os.id`, which people know by other names too.
     System,
@@ -213,9 +213,13 @@ fn mark_columns(row: Value<'_>, is_windows: bool, edits: &mut Edits) {
 }
 
 /// The number that a text with [`Mark::Number`] stands for.
-pub fn number_in(text: &[u8]) -> Option<i64> {
-    const MAX_BYTES: usize = 20;
-    str::from_utf8(Some(text).filter(|it| it.len() <= MAX_BYTES)?).ok()?.parse().ok()
+pub fn number_in(text: &[u8]) -> Option<Value<'static>> {
+    const MAX_BYTES: usize = 40;
+    let starts_so = matches!(text, [b'0'..=b'9', ..] | [b'-', b'0'..=b'9', ..]);
+    let text = str::from_utf8(Some(text).filter(|it| starts_so && it.len() <= MAX_BYTES)?).ok()?;
+    // Without a sign, an `e` is likelier to be a hex digit.
+    let fraction = || text.contains(['.', '+', '-']).then(|| text.parse().ok())?.map(Value::Double);
+    text.parse().map(Value::Int).or_else(|_| text.parse().map(Value::Uint)).ok().or_else(fraction)
 }
 
 /// A fact of the user's own may have the same name, and other text.

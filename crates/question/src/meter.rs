@@ -32,6 +32,8 @@ pub struct Meter {
     pub cleared: RefCell<BTreeSet<(usize, Vec<u8>)>>,
     /// Only an abridged question has this.
     pub restored: Option<Restored>,
+    /// Whether osquery logs a number as text is up to each host, so a question about it must not care.
+    pub is_about_osquery: bool,
 }
 
 impl Meter {
@@ -50,6 +52,7 @@ impl Meter {
             scratch: Bump::new(),
             cleared: RefCell::default(),
             restored: None,
+            is_about_osquery: false,
         }
     }
 
@@ -61,6 +64,7 @@ impl Meter {
             scratch: Bump::new(),
             cleared: RefCell::default(),
             restored: None,
+            is_about_osquery: false,
         }
     }
 

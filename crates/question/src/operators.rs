@@ -110,7 +110,15 @@ impl Operator {
                 Some(left.cmp(right))
             }
             _ if times::are_compared(left, right) => Some(times::order(left, right, meter)?),
-            _ if let Some([left, right]) = as_numbers(left, right) => order_numbers(left, right),
+            _ if let Some([left, right]) = as_numbers(left, right, meter) => {
+                order_numbers(left, right)
+            }
+            (Marked(_, Mark::Number), _) | (_, Marked(_, Mark::Number))
+                if let [Some(left), Some(right)] =
+                    [left, right].map(|it| number_in(it.text()?)) =>
+            {
+                order_numbers(left, right)
+            }
             _ if left.text().and(right.text()).is_some() => {
                 self.order(left.plain(), right.plain(), meter)?
             }
@@ -304,7 +312,7 @@ pub fn equal<'a>(left: Value<'a>, right: Value<'a>, meter: &Meter) -> Outcome<'a
             meter.spend_bulk(left.len().min(right.len()))?;
             left == right
         }
-        _ if let Some([left, right]) = as_numbers(left, right) => {
+        _ if let Some([left, right]) = as_numbers(left, right, meter) => {
             order_numbers(left, right) == Some(Ordering::Equal)
         }
         _ if times::are_compared(left, right) => times::equal(left, right, meter)?,
@@ -341,21 +349,18 @@ pub fn equal<'a>(left: Value<'a>, right: Value<'a>, meter: &Meter) -> Outcome<'a
     })
 }
 
-/// Both as numbers, if one is a number that osquery has logged as text. It logs true as 1.
+/// Both as numbers, unless both are texts. osquery may log a number as text, and logs true as 1.
 #[inline(always)]
-fn as_numbers<'a>(left: Value<'a>, right: Value<'a>) -> Option<[Value<'a>; 2]> {
+fn as_numbers<'a>(left: Value<'a>, right: Value<'a>, meter: &Meter) -> Option<[Value<'a>; 2]> {
     let number = |value| match value {
         Int(_) | Uint(_) | Double(_) => Some(value),
         Bool(truth) => Some(Int(truth.into())),
-        _ => None,
+        _ => value.text().and_then(number_in),
     };
-    match (left, right) {
-        (Marked(text, Mark::Number), other) => {
-            number(other).and_then(|it| Some([Int(number_in(text)?), it]))
-        }
-        (other, Marked(text, Mark::Number)) => Some([number(other)?, Int(number_in(text)?)]),
-        _ => None,
+    if !meter.is_about_osquery || left.text().and(right.text()).is_some() {
+        return None;
     }
+    Some([number(left)?, number(right)?])
 }
 
 fn order_numbers(left: Value<'_>, right: Value<'_>) -> Option<Ordering> {

@@ -705,12 +705,21 @@ fn of_row(test: &str, row: Value) -> Option<bool> {
 }
 
 #[test]
-// Known bug (wrong answer): journal/bugs/r4-osquery-number-against-text.md
-#[should_panic(expected = "denied the port that it has")]
-fn a_number_that_osquery_logs_as_a_number_is_not_denied_as_text() {
-    let test = "row.port == '4444'";
-    assert_eq!(of_row(test, json!({"port": "4444"})), YES);
-    assert_ne!(of_row(test, json!({"port": 4444})), NO, "denied the port that it has");
+fn a_column_compares_alike_whether_osquery_logs_it_as_text_or_as_a_number() {
+    let numbers = json!({"port": 4444, "low": 999, "load": 10.25, "tiny": 1e-5, "on_disk": 0, "inode": u64::MAX});
+    let texts = numbers.as_object().unwrap().iter().map(|it| (it.0.clone(), it.1.to_string()));
+    for row in [Value::from_iter(texts), numbers] {
+        for (test, expected) in [
+            ("row.port == '4444' && row.port in ['22', '4444'] && row.port == 4444", YES),
+            ("row.port > '999' && row.port > row.low && row.load < row.low", YES),
+            ("row.load == 10.25 && row.load == '10.25' && row.load > 9.5 && row.load > '9.5'", YES),
+            ("row.tiny < 0.001 && row.inode == 18446744073709551615u", YES),
+            ("row.on_disk == false && row.on_disk == '0'", YES),
+            ("row.port != '4444' || row.port == 'x' || row.load == 10 || row.on_disk == true", NO),
+        ] {
+            assert_eq!(of_row(test, row.clone()), expected, "{test} of {row}");
+        }
+    }
 }
 
 #[test]

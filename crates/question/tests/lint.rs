@@ -57,7 +57,7 @@ fn a_comparison_that_says_no_where_it_was_meant_to_match_gets_a_warning() {
             "processes.exists(p, p.uid in [1, '0'])",
             "processes.exists(p, p.name in ['systemd-journal'])",
         ),
-        ("osquery['u'].exists(r, r.load == 0.5)", "osquery.u.exists(r, r.uid == 0)"),
+        ("tills.exists(t, t.load == 0.5)", "osquery.u.exists(r, r.uid == 0 || r.load == 0.5)"),
         ("indicator_scans['x'].state == 'found'", "indicator_scans.x.state == 'pending'"),
     ] {
         assert_eq!(lint(mistake).warnings.len(), 1, "{mistake}");

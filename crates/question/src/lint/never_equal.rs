@@ -241,7 +241,7 @@ fn doubt(part: &Part, sought: Sought<'_>) -> Option<String> {
              counts as failed."
                 .into(),
         ),
-        (Shape::Any | Shape::Column, LiteralValue::Double(number)) => Some(format!(
+        (Shape::Any, LiteralValue::Double(number)) => Some(format!(
             "`{:?}` is a number, and never equals text. If it is a version, put it in quotes.",
             number.inner()
         )),
