@@ -1,6 +1,6 @@
 # A record with Go's `custom_ranges` means every version
 
-**State:** open
+**State:** fixed
 
 **Found by** a model that was mending how advisories are read.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `feed/packages/osv.rs` reads only `ranges`, which in such records start at 0 and have no end.
 
-**Fix.** Not made. Those ranges use the product's numbers, which a module's pseudo-version would always be below, so they cannot just be taken for `ranges`.
+**Fix.** Those ranges take the place of the one for every version. They use the product's numbers, which a commit on an old tag is below, so a version that is below a range and not in the series of a fix is `=unknown`.
 
-**Test.** `a_go_module_past_the_fix_in_its_records_custom_ranges_does_not_match`, which is expected to fail.
+**Test.** `a_go_module_is_judged_by_its_records_custom_ranges`.
+
+**Cost.** A module with such a version fails, where it matched. A record whose custom ranges are not in plain numbers still means every version.

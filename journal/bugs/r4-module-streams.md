@@ -1,6 +1,6 @@
 # A mended host matches the record for another module stream
 
-**State:** open
+**State:** fixed
 
 **Found by** a model that was mending how advisories are read.
 
@@ -8,6 +8,8 @@
 
 **Cause.** Each record means every version below its fix. Neither a list's entry nor a host's package says which stream of rpm it belongs to.
 
-**Fix.** Not made. Both would need the stream.
+**Fix.** A release mends a flaw once in each stream. So of two modular fixes of one flaw, the higher now starts at its own series, and the versions between the two series are `=unknown`. Hosts could tell their streams, but records do not name theirs, and a stream's lesser packages do not follow its number.
 
-**Test.** `a_mended_host_does_not_match_the_record_for_another_module_stream`, which is expected to fail.
+**Test.** `a_host_is_judged_by_the_record_for_its_own_module_stream`.
+
+**Cost.** A host that has moved to a later minor version of the older stream fails, where it matched. With only the newer stream's record for a flaw, a host of the older one still matches.

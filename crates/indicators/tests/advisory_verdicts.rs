@@ -34,8 +34,6 @@ fn fixed_in(ecosystem: &str, version: &str) -> String {
 }
 
 #[test]
-// Known bug (wrong answer): journal/bugs/r4-one-flaw-hides-a-left-out-release.md
-#[should_panic(expected = "denied a flaw that was never judged for its release")]
 fn an_entry_for_one_flaw_does_not_hide_that_another_left_the_release_out() {
     let host = with_package("debian", "11", "dpkg", "7.0-1");
     let (old, new) =
@@ -49,38 +47,111 @@ fn an_entry_for_one_flaw_does_not_hide_that_another_left_the_release_out() {
 }
 
 #[test]
-// Known bug (wrong answer): journal/bugs/r4-module-streams.md
-#[should_panic(expected = "matched the fix of another stream")]
-fn a_mended_host_does_not_match_the_record_for_another_module_stream() {
-    let fixes =
-        ["18.20.4-1.module+el9.4.0+22195+c221878e", "20.16.0-1.module+el9.4.0+22197+9e60f127"];
-    let [older, newer] =
-        fixes.map(|it| fixed_in("Red Hat:enterprise_linux:9::appstream", &format!("0:{it}")));
-    let host = with_package("rhel", "9.4", "rpm", fixes[0]);
-    assert_eq!(is_affected(&host, &[&older]), Some(false));
-    assert_ne!(
-        is_affected(&host, &[&older, &newer]),
-        Some(true),
-        "matched the fix of another stream"
+fn records_are_about_one_flaw_if_they_share_a_cve_or_nothing_tells_them_apart() {
+    let host = with_package("debian", "11", "dpkg", "7.0-1");
+    let record = |(id, cves, release): (&str, &[&str], &str)| {
+        let names = format!(r#""{id}","upstream":{}"#, json!(cves));
+        fixed_in(release, "6.0-1").replace(r#""X-1""#, &names)
+    };
+    let own = record(("DLA-1", &["CVE-2030-1"], "Debian:11"));
+    for (other, expected) in [
+        (("DSA-1", &["CVE-2030-1", "CVE-2030-2"][..], "Debian:12"), Some(false)),
+        (("DSA-1", &["CVE-2030-2"], "Debian:12"), None),
+        (("USN-1", &["CVE-2030-2"], "Ubuntu:22.04:LTS"), None),
+        (("USN-1", &[], "Ubuntu:22.04:LTS"), Some(false)),
+    ] {
+        assert_eq!(is_affected(&host, &[&own, &record(other)]), expected, "{other:?}");
+    }
+    let table = "Package,Ecosystem,Affected versions,CVE\n\
+        a,Debian:11,<6.0-1,CVE-2030-1\na,Debian:12,<8.0-1,CVE-2030-2";
+    assert_eq!(is_affected(&host, &[table]), None);
+    assert_eq!(is_affected(&with_package("debian", "11", "dpkg", "5.0-1"), &[table]), Some(true));
+    assert_eq!(is_affected(&host, &[table, "a,Debian:11,<0,"]), Some(false));
+}
+
+#[test]
+fn a_host_is_judged_by_the_record_for_its_own_module_stream() {
+    let built = |version: &str, number| format!("{version}-1.module+el9.4.0+{number}+c221878e");
+    for (fixes, cases) in [
+        (
+            ["1:18.20.4", "1:20.16.0"],
+            &[
+                ("1:18.20.2", Some(true)),
+                ("1:18.20.4", Some(false)),
+                ("1:18.20.8", Some(false)),
+                ("1:19.0.0", None),
+                ("1:20.11.1", Some(true)),
+                ("1:20.18.0", Some(false)),
+            ][..],
+        ),
+        (["0:8.1.27", "0:8.2.13"], &[("8.1.30", Some(false)), ("8.2.0", Some(true))]),
+        (["0:13.16", "0:15.8"], &[("13.18", Some(false)), ("15.6", Some(true))]),
+        (["0:3.0.1", "0:3.0.1"], &[("3.0.1", Some(false)), ("2.0.20", Some(true))]),
+        (["0:3.0.1", "0:3.0.2"], &[("3.0.1", None)]),
+    ] {
+        let [older, newer] = [0, 1].map(|at| {
+            fixed_in("Red Hat:enterprise_linux:9::appstream", &built(fixes[at], 22195 + at))
+        });
+        for &(version, expected) in cases {
+            let mut host = with_package("rhel", "9.4", "rpm", &built(version, 22195));
+            host["packages"] = host["source_packages"].clone();
+            assert_eq!(is_affected(&host, &[&newer, &older]), expected, "{version}");
+            if expected == Some(false) && version != "1:20.18.0" {
+                let of_another_flaw = newer.replace("X-1", "X-2");
+                assert_ne!(is_affected(&host, &[&of_another_flaw, &older]), expected, "{version}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_go_module_is_judged_by_its_records_custom_ranges() {
+    let events = json!([{"introduced": "8.0.0"}, {"fixed": "8.5.3"}, {"introduced": "9.0.0"}, {"fixed": "9.1.2"}]);
+    let item = json!({
+        "package": {"ecosystem": "Go", "name": "x.io/a"},
+        "ranges": [{"type": "SEMVER", "events": [{"introduced": "0"}]}],
+        "ecosystem_specific": {"custom_ranges": [{"type": "ECOSYSTEM", "events": events}]},
+    });
+    let record = json!({"id": "X-1", "affected": [item]}).to_string();
+    for (version, expected) in [
+        ("0.0.0-20250301101500-0123456789ab", None),
+        ("8.2.0", Some(true)),
+        ("8.5.4", Some(false)),
+        ("8.6.0", None),
+        ("9.1.1+incompatible", Some(true)),
+        ("10.0.0", Some(false)),
+    ] {
+        let library =
+            json!({"ecosystem": "Go", "name": "x.io/a", "version": version, "path": "/a"});
+        let host = json!({"libraries": [library], "os": {"id": "debian", "version": "12"}, "packages": {}});
+        assert_eq!(is_affected(&host, &[&record]), expected, "{version}");
+    }
+}
+
+#[test]
+fn a_package_that_is_called_as_a_note_is_taken_or_else_named() {
+    let read = |text: &str| FeedLists::of_packages(text.as_bytes(), None, false).unwrap();
+    for text in [
+        r#"{"url": {"version": "0.11.0"}}"#,
+        r#"{"title": "x", "a": {"version": "1.0.0"}, "url": {"version": "0.11.0"}}"#,
+        r#"{"title": "x", "date": "y", "a": "1.0.0", "url": ["0.11.0"]}"#,
+        r#"{"cvss": {"version": "3.1"}, "packages": {"url": {"version": "0.11.0"}}}"#,
+    ] {
+        let entries = read(text).claims.entries();
+        assert!(entries.contains(&"* url =0.11.0".into()), "{text}: {entries:?}");
+        assert!(entries.iter().all(|it| !it.contains("cvss")), "{text}: {entries:?}");
+    }
+    assert_eq!(
+        read(r#"{"packages": ["a@1.0.0"], "link": {"version": "1.0.0"}}"#).left_out,
+        ["link"]
     );
 }
 
 #[test]
-// Known bug (wrong answer): journal/bugs/r4-go-custom-ranges.md
-#[should_panic(expected = "matched though it is past the fix")]
-fn a_go_module_past_the_fix_in_its_records_custom_ranges_does_not_match() {
-    let library = json!({"ecosystem": "Go", "name": "x.io/a", "version": "1.5.0", "path": "/a"});
-    let host =
-        json!({"libraries": [library], "os": {"id": "debian", "version": "12"}, "packages": {}});
-    let ranges =
-        json!([{"type": "ECOSYSTEM", "events": [{"introduced": "0"}, {"fixed": "1.4.0"}]}]);
-    let mut item = json!({"package": {"ecosystem": "Go", "name": "x.io/a"}, "ranges": ranges});
-    let verdict =
-        |item: &Value| is_affected(&host, &[&json!({"id": "X-1", "affected": [item]}).to_string()]);
-    assert_eq!(verdict(&item), Some(false));
-    item["ranges"] = json!([{"type": "SEMVER", "events": [{"introduced": "0"}]}]);
-    item["ecosystem_specific"] = json!({"custom_ranges": ranges});
-    assert_ne!(verdict(&item), Some(true), "matched though it is past the fix");
+fn an_entry_for_unknown_versions_is_read_as_it_is_shown() {
+    let shown = ["debian:11 a =unknown", "rhel:9 a >=1:18.21-0 <1:20-0 =unknown"];
+    let read = FeedLists::of_packages(shown.join("\n").as_bytes(), None, false).unwrap();
+    assert_eq!(read.lists[0].entries, shown);
 }
 
 #[test]

@@ -5,6 +5,8 @@ use tallyproof_indicator_types::Reading;
 use tallyproof_question::list::ListKind;
 use utoipa::ToSchema;
 
+use super::packages::Claims;
+
 #[derive(Debug, Serialize, ToSchema)]
 pub struct FeedLists {
     /// One for each kind that the feed has.
@@ -22,6 +24,9 @@ pub struct FeedLists {
     /// Whether it could be what a server says in place of its feed.
     #[serde(skip)]
     pub is_like_a_message: bool,
+    /// What its list of packages was made from, to join with other files'.
+    #[serde(skip)]
+    pub claims: Claims,
 }
 
 #[derive(Debug, Serialize, ToSchema)]

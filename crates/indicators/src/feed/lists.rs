@@ -193,8 +193,8 @@ impl FeedLists {
         let named = rest.entries.iter().filter(|it| it.kind != Kind::Text);
         let left_out = named.map(Entry::quoted).collect();
         remarks.extend(rest.left_out());
-        let (reading, lacks_packages, is_like_a_message) = Default::default();
-        Self { lists, remarks, reading, left_out, lacks_packages, is_like_a_message }
+        let (reading, lacks_packages, is_like_a_message, claims) = Default::default();
+        Self { lists, remarks, reading, left_out, lacks_packages, is_like_a_message, claims }
     }
 
     fn of_entries(entries: Vec<Entry>, wanted: &Wanted) -> Result<Self> {

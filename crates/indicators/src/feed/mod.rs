@@ -36,7 +36,7 @@ pub use tallyproof_indicator_types::{Doubtful, Reading};
 
 pub use self::given::{FeedList, FeedLists};
 pub use self::lists::{MAX_FILE_BYTES, Wanted};
-pub use self::packages::origin_named;
+pub use self::packages::{Claims, origin_named};
 use crate::regex;
 use crate::start_of;
 

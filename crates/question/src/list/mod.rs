@@ -14,7 +14,7 @@ mod table;
 pub(crate) mod uses;
 
 pub use self::kind::{ListKind, MAX_ENTRY_BYTES};
-pub use self::packages::{Affected, Bound, Origin};
+pub use self::packages::{Affected, Bound, Origin, UNKNOWN_VERSION};
 use self::table::{Key, Table};
 pub use self::uses::{ListUse, written_name};
 use crate::signature_sources::Sought;

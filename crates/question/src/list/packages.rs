@@ -32,6 +32,11 @@ const OTHER_FIXES: Failure<'static> = Failure::Incomplete(
 );
 const NO_EPOCH: Failure<'static> =
     Failure::Incomplete(b"it has packages of a listed source rpm, which do not settle its epoch");
+const NOT_SAID: Failure<'static> = Failure::Incomplete(
+    b"it has a listed package, of whose release or version an advisory says nothing",
+);
+/// An entry that ends in `=unknown` fails a host that is within its other bounds.
+pub const UNKNOWN_VERSION: &str = "unknown";
 /// A snap is no distribution's, whatever its name.
 const SNAP: &str = "snap";
 /// Reading one entry takes these.
@@ -106,7 +111,7 @@ impl Bound {
 
 impl Origin {
     /// Its `os.id`.
-    fn system(&self) -> Option<&str> {
+    pub fn system(&self) -> Option<&str> {
         if let Self::System(own) = self { own.split(':').next() } else { None }
     }
 
@@ -210,8 +215,12 @@ impl Affected {
         };
         meter.spend_on_list((COMPARING_STEPS + text.len()) * self.bounds.len())?;
         let text = str::from_utf8(text).unwrap_or_default();
-        let has_revisions = self.bounds.iter().all(|it| it.1.contains('-'));
+        let has_revisions =
+            self.bounds.iter().all(|it| it.1.contains('-') || it.1 == UNKNOWN_VERSION);
         every(self.bounds.iter().map(|(bound, limit)| {
+            if limit == UNKNOWN_VERSION {
+                return Err(NOT_SAID);
+            }
             let is_whole = match (rules.scheme, &self.origin) {
                 (Scheme::Library(_), _) => !version::may_be_a_series(limit, text),
                 (_, origin) => origin.system().is_some() && has_revisions,

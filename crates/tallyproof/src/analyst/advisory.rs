@@ -9,7 +9,7 @@ use clap::{Args, Subcommand};
 use tallyproof_api::client::Client;
 use tallyproof_api::lists::{NamedList, NewFamily, NewList};
 use tallyproof_daemon::cli::Connection;
-use tallyproof_indicators::feed::{FeedLists, origin_named};
+use tallyproof_indicators::feed::{Claims, FeedLists, origin_named};
 use tallyproof_question::list::{ListKind, Origin};
 
 use super::ask;
@@ -84,12 +84,13 @@ impl Check {
     fn read(&self) -> Result<(Vec<String>, bool)> {
         let read =
             |it: &[u8]| FeedLists::of_packages(it, self.ecosystem.clone(), self.skip_damaged);
-        let (mut all, mut is_whole) = (BTreeSet::new(), true);
+        let (mut all, mut is_whole) = (Claims::default(), true);
         for file in &self.files {
             let feed = lists::read_feed(file, read)?;
             is_whole &= !feed.lacks_packages;
-            all.extend(feed.lists.into_iter().flat_map(|it| it.entries));
+            all.extend(feed.claims);
         }
+        let all = BTreeSet::from_iter(all.entries());
         ensure!(!all.is_empty(), "there is no package that hosts can look for");
         Ok((all.into_iter().collect(), is_whole))
     }

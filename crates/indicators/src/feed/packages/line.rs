@@ -9,6 +9,7 @@ use tallyproof_question::Ecosystem;
 use tallyproof_question::list::{Affected, ListKind, Origin};
 
 use super::columns::Column;
+use super::flaws::Flaw;
 use super::{Advisory, origins, versions};
 use crate::regex;
 use crate::start_of;
@@ -62,6 +63,7 @@ pub struct Line {
     pub versions: String,
     /// For a row that gives only a fix: the flaw that it names, if any.
     fix_of: Option<String>,
+    flaw: Flaw,
     /// It is an indicator of another kind, in a table that has packages too.
     pub is_no_package: bool,
 }
@@ -119,13 +121,15 @@ impl Line {
         if let Some(namespace) = all(Column::Namespace).into_iter().chain(scopes).next() {
             line.namespace = namespace.into();
         }
+        let flaws = Vec::from_iter(
+            cells.iter().flat_map(|it| FLAW.find_iter(it)).map(|it| it.as_str().to_owned()),
+        );
         let count = |wanted| columns.iter().filter(|it| **it == wanted).count();
         let versions = match [Column::Versions, Column::Unclear, Column::Introduced].map(count) {
             [0, ..] if count(Column::Fixed) > 0 => {
                 let starts = all(Column::Introduced);
                 let fixes = all(Column::Fixed).into_iter().map(versions::before_fix);
-                let flaw = || cells.iter().find_map(|it| FLAW.find(it)).map(|it| it.as_str());
-                line.fix_of = starts.is_empty().then(|| flaw().unwrap_or_default().into());
+                line.fix_of = starts.is_empty().then(|| flaws.first().cloned().unwrap_or_default());
                 // Zero means from the first, and Go's pseudo-versions come before 0.0.0.
                 let starts = starts.into_iter().filter(|it| !versions::is_zero(it));
                 let starts = starts.map(|it| Ok(format!(">={it}")));
@@ -145,6 +149,7 @@ impl Line {
             }
             _ => bail!("several columns give versions: keep the one with those that are affected"),
         };
+        line.flaw = Flaw::new(flaws, &[]);
         Ok(if versions.is_empty() { line } else { Self { versions, ..line } })
     }
 
@@ -243,7 +248,10 @@ impl Line {
                 );
             }
             for bounds in versions::spans(&self.versions, origins::scheme_of(&origin))? {
-                advisory.add(Affected { origin: origin.clone(), name: name.clone(), bounds })?;
+                advisory.add(
+                    Affected { origin: origin.clone(), name: name.clone(), bounds },
+                    &self.flaw,
+                )?;
             }
         }
         Ok(())

@@ -3,6 +3,7 @@
 //! Each row is understood to its last character, or else it is damaged or is reported as not checked.
 
 mod columns;
+mod flaws;
 mod line;
 mod origins;
 mod osv;
@@ -12,9 +13,11 @@ mod versions;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tallyproof_question::list::{Affected, ListKind, Origin};
 
+pub use self::flaws::Claims;
+use self::flaws::Flaw;
 use self::line::Line;
 use super::{FeedList, FeedLists, Reading, json};
 use crate::start_of;
@@ -28,7 +31,7 @@ pub struct Advisory {
     /// Whose a package is, where its row does not say.
     origin: Option<Origin>,
     skip_damaged: bool,
-    entries: Vec<Affected>,
+    entries: Claims,
     /// What is left out, by the reason.
     unchecked: BTreeMap<String, BTreeSet<String>>,
     remarks: Vec<String>,
@@ -72,7 +75,7 @@ impl Advisory {
             table::read(text, &mut advisory)?;
         }
         ensure!(
-            !advisory.entries.is_empty() || !advisory.unchecked.is_empty(),
+            advisory.entries.count() > 0 || !advisory.unchecked.is_empty(),
             "it has no package that hosts can look for"
         );
         Ok(advisory)
@@ -101,9 +104,9 @@ impl Advisory {
             remarks.push(format!("Not checked, since {why}: {named}{more}."));
             left_out.extend(all.into_iter().filter(|_| why != osv::WITHDRAWN));
         }
-        let entries = entries.iter().map(Affected::to_string).collect();
         FeedLists {
-            lists: Vec::from_iter(FeedList::of(ListKind::Packages, entries)),
+            lists: Vec::from_iter(FeedList::of(ListKind::Packages, entries.entries())),
+            claims: entries,
             remarks,
             reading: Reading::default(),
             lacks_packages: !left_out.is_empty(),
@@ -124,21 +127,22 @@ impl Advisory {
                 return Ok(());
             }
             let (name, count) =
-                (line.versions.is_empty().then(|| line.name.clone()), self.entries.len());
+                (line.versions.is_empty().then(|| line.name.clone()), self.entries.count());
             line.add_to(self)?;
-            self.in_every_version.extend(name.filter(|_| self.entries.len() > count));
+            self.in_every_version.extend(name.filter(|_| self.entries.count() > count));
             Ok(())
         });
         self.settle(added, place)
     }
 
-    fn add(&mut self, entry: Affected) -> Result<()> {
+    fn add(&mut self, entry: Affected, flaw: &Flaw) -> Result<()> {
         let text = entry.to_string();
         let is_whole =
             |it: &Affected| it.bounds.len() == entry.bounds.len() && it.origin.could_name(&it.name);
         let usual = Affected::parse(&text).filter(is_whole);
-        ensure!(usual.is_some(), "{:?} is not a package and its versions", start_of(&text));
-        self.entries.extend(usual);
+        let usual = usual
+            .with_context(|| format!("{:?} is not a package and its versions", start_of(&text)))?;
+        self.entries.add(usual, flaw.clone());
         Ok(())
     }
 

@@ -10,6 +10,8 @@ use tallyproof_question::list::{Affected, Bound};
 use tallyproof_question::{Scheme, compare_versions};
 
 use super::super::json;
+use super::flaws::{self, Flaw};
+use super::versions::Span;
 use super::{Advisory, origins, versions};
 
 pub const WITHDRAWN: &str = "they are withdrawn";
@@ -21,6 +23,9 @@ const DAMAGED: &str = "this is no whole OSV record";
 pub struct Record {
     #[serde(default)]
     id: String,
+    aliases: Option<Vec<String>>,
+    upstream: Option<Vec<String>>,
+    related: Option<Vec<String>>,
     withdrawn: Option<IgnoredAny>,
     modified: Option<IgnoredAny>,
     /// A reply of OSV's API has this if there are more records.
@@ -42,6 +47,13 @@ struct Item {
     package: Option<Package>,
     ranges: Option<Vec<Range>>,
     versions: Option<Vec<String>>,
+    ecosystem_specific: Option<Specific>,
+}
+
+#[derive(Deserialize)]
+struct Specific {
+    /// Go's, in a product's own numbers, where those are no versions of its module.
+    custom_ranges: Option<Vec<Range>>,
 }
 
 #[derive(Deserialize)]
@@ -105,6 +117,9 @@ pub fn read(record: Record, advisory: &mut Advisory) -> Result<()> {
     if record.vulns.is_some() && record.affected.is_none() {
         return Ok(());
     }
+    let own = Some(record.id.clone()).filter(|it| !it.is_empty());
+    let names = [record.aliases, record.upstream].into_iter().flatten().flatten().chain(own);
+    let flaw = Flaw::new(names.collect(), &record.related.unwrap_or_default());
     let id = if record.id.is_empty() { "one with no `id`".into() } else { record.id };
     let items = record.affected.unwrap_or_default();
     if record.withdrawn.is_some() {
@@ -119,13 +134,14 @@ pub fn read(record: Record, advisory: &mut Advisory) -> Result<()> {
         advisory.leave_out("they name no package for some or all of what is affected", &id);
     }
     for item in items {
-        let read = read_item(item, advisory);
+        let read = read_item(item, &flaw, advisory);
         advisory.settle(read, &id)?;
     }
     Ok(())
 }
 
-fn read_item(Item { package, ranges, versions }: Item, advisory: &mut Advisory) -> Result<()> {
+fn read_item(item: Item, flaw: &Flaw, advisory: &mut Advisory) -> Result<()> {
+    let Item { package, ranges, versions, ecosystem_specific } = item;
     let Some(Package { ecosystem, name }) = package else { return Ok(()) };
     let [(ref origin, scheme)] = origins::named(&ecosystem)[..] else {
         advisory.leave_out_ecosystem(&ecosystem, &name);
@@ -143,6 +159,12 @@ fn read_item(Item { package, ranges, versions }: Item, advisory: &mut Advisory) 
     for range in ranges.into_iter().flatten().filter(|it| it.kind != "GIT") {
         entries.extend(spans(range.events, scheme)?.into_iter().map(entry));
     }
+    // Beside those, a record's own range is every version.
+    let custom = ecosystem_specific.and_then(|it| in_a_products_numbers(it.custom_ranges?, scheme));
+    if let Some(spans) = custom {
+        entries.retain(|it| !it.bounds.is_empty());
+        entries.extend(spans.into_iter().map(entry));
+    }
     let is_new =
         |version: &String| entries.iter().all(|it| it.holds(scheme, version) != Some(true));
     let others = Vec::from_iter(versions.into_iter().flatten().filter(is_new));
@@ -150,7 +172,31 @@ fn read_item(Item { package, ranges, versions }: Item, advisory: &mut Advisory) 
     if entries.is_empty() {
         advisory.leave_out("they give commits or nothing in place of versions", &name);
     }
-    entries.into_iter().try_for_each(|it| advisory.add(it))
+    entries.into_iter().try_for_each(|it| advisory.add(it, flaw))
+}
+
+/// A module's version may be a commit on top of any earlier tag. So one that is below an affected span
+/// is mended only if it is in the series of a fix. `None` unless there are spans, in plain numbers.
+fn in_a_products_numbers(ranges: Vec<Range>, scheme: Scheme) -> Option<Vec<Span>> {
+    let mut all = Vec::new();
+    for range in ranges {
+        all.extend(spans(range.events, scheme).ok()?);
+    }
+    let numbers = |it: &(Bound, String)| versions::numbers(it.1.split('-').next()?);
+    all.iter().flatten().try_for_each(|it| numbers(it).map(drop))?;
+    let start = |it: &Span| it.first().filter(|it| it.0 == Bound::From).cloned();
+    all.sort_by_cached_key(|it| start(it).as_ref().and_then(numbers));
+    let (mut between, mut after) = (Vec::new(), None);
+    for span in &all {
+        if let Some(own) = start(span).filter(|it| after < numbers(it)) {
+            let from = after.as_deref().map(|it| (Bound::From, versions::dotted(it)));
+            between.push(flaws::unknown(from.into_iter().chain([(Bound::Before, own.1)])));
+        }
+        let end = span.last().and_then(numbers);
+        after = after.max(end.map(|it| [versions::next_series(&it), vec![0]].concat()));
+    }
+    all.extend(between);
+    Some(all).filter(|it| !it.is_empty())
 }
 
 /// A record's `1.4` is one release. In an entry it could be a series too, so it is written `1.4.0`.
@@ -162,7 +208,7 @@ fn as_one_release((bound, version): (Bound, String), scheme: Scheme) -> (Bound, 
 }
 
 /// The spans of versions between a range's events, which may come in any order.
-fn spans(events: Vec<Event>, scheme: Scheme) -> Result<Vec<Vec<(Bound, String)>>> {
+fn spans(events: Vec<Event>, scheme: Scheme) -> Result<Vec<Span>> {
     let bounds = |Event { introduced, fixed, last_affected }| {
         let all = [(Bound::From, introduced), (Bound::Before, fixed), (Bound::UpTo, last_affected)];
         all.into_iter().filter_map(|(bound, version)| Some((bound, version?)))

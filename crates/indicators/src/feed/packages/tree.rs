@@ -3,6 +3,7 @@
 //! Every list and object is walked, whatever its key. What may be a package is taken or reported.
 
 use std::borrow::Cow;
+use std::cell::LazyCell;
 use std::sync::LazyLock;
 
 use anyhow::{Context, Result, ensure};
@@ -24,9 +25,12 @@ const UNCLEAR: &str = "the JSON does not say that they are packages, or which ve
 static ASIDE: LazyLock<Regex> = LazyLock::new(|| {
     regex(
         "(?i)^(?:tag|keyword|aliase|source|ref|reference|link|url|author|credit|maintainer|vendor|\
-         note|cve|cwe|licen[cs]e|score|severity|cvss.*|meta(?:data)?)s?$",
+         note|cve|cwe|licen[cs]e)s?$",
     )
 });
+/// So are these, which have numbers and versions of their own.
+static NUMBERED: LazyLock<Regex> =
+    LazyLock::new(|| regex("(?i)^(?:score|severity|cvss.*|meta(?:data)?)s?$"));
 
 type Members<'a> = Vec<(Cow<'a, str>, Json<'a>)>;
 
@@ -115,10 +119,7 @@ impl Reader<'_> {
 
     /// Under a key that says nothing, a bare word may be a package or anything else.
     fn line(&mut self, text: &str, place: Place<'_>) -> Result<()> {
-        let is_labelled = place.key.is_empty()
-            || Column::under(place.key) == Column::Name
-            || !origins::named(place.key).is_empty()
-            || origins::is_named_by(place.key);
+        let is_labelled = place.key.is_empty() || is_for_packages(place.key);
         match Line::alone(text) {
             line if is_labelled && !place.is_aside => self.take(line, place)?,
             Ok(line) if !place.is_aside && versions::are_in(&line.versions) => {
@@ -155,13 +156,32 @@ impl Reader<'_> {
             && all.iter().any(|it| is_an_entry(&it))
             && all.iter().all(|it| is_an_entry(&it) || is_empty(it.1) || it.1.scalar().is_some());
         let row = row.filter(|_| !is_map);
-        for (key, value) in all {
-            let column = Column::under(key);
+        // A package may be called as a note is, such as `url`. Then its value shows what it is.
+        let is_like_a_package = |it: &(Cow<'_, str>, Json<'_>)| {
+            let place = Place { key: &it.0, ..Place::default() };
+            let own = it.1.is_object().then(|| members(it.1).ok()).flatten();
+            is_an_entry(&it) || own.is_some_and(|own| columns_under_a_name(&own, place).is_some())
+        };
+        let is_of_packages = LazyCell::new(|| {
+            let mut others = all.iter().filter(|it| !is_a_note(&it.0)).peekable();
+            others.peek().is_none() || others.any(is_like_a_package)
+        });
+        for member @ (key, value) in all {
+            let (column, mut is_aside) = (Column::under(key), is_a_note(key));
+            if is_aside && !is_map && row.is_none() && !place.is_aside && is_like_a_package(member)
+            {
+                match NUMBERED.is_match(key) {
+                    _ if is_for_packages(place.key) => is_aside = false,
+                    true => {}
+                    false if *is_of_packages => is_aside = false,
+                    false => self.doubt(key, place),
+                }
+            }
             let is_of_an_ecosystem = origins::is_named_by(key) || !origins::named(key).is_empty();
             let inner = Place {
                 key,
                 ecosystem: if is_of_an_ecosystem { key } else { place.ecosystem },
-                is_aside: place.is_aside && key != "packages" || ASIDE.is_match(key),
+                is_aside: place.is_aside && key != "packages" || is_aside,
                 is_item: false,
                 depth: place.depth,
             };
@@ -206,6 +226,17 @@ impl Reader<'_> {
         }
         Ok(())
     }
+}
+
+fn is_a_note(key: &str) -> bool {
+    ASIDE.is_match(key) || NUMBERED.is_match(key)
+}
+
+/// Whether the key says that packages are under it.
+fn is_for_packages(key: &str) -> bool {
+    Column::under(key) == Column::Name
+        || !origins::named(key).is_empty()
+        || origins::is_named_by(key)
 }
 
 /// Whether it is a package with its versions, among members of other kinds.

@@ -8,9 +8,10 @@ use std::sync::LazyLock;
 
 use anyhow::{Context, Result, bail, ensure};
 use regex::{Captures, Regex};
-use tallyproof_question::list::Bound;
+use tallyproof_question::list::{Bound, UNKNOWN_VERSION};
 use tallyproof_question::{Ecosystem, Scheme, compare_versions};
 
+use super::flaws;
 use crate::regex;
 use crate::start_of;
 
@@ -51,7 +52,12 @@ pub type Span = Vec<Limit>;
 
 /// A version is meant if it is in any of them.
 pub fn spans(cell: &str, scheme: Scheme) -> Result<Vec<Span>> {
-    if mean_every(cell) {
+    if let Some(rest) =
+        cell.trim().strip_suffix(UNKNOWN_VERSION).and_then(|it| it.strip_suffix('='))
+        && !rest.contains(UNKNOWN_VERSION)
+    {
+        return Ok(spans(rest, scheme)?.into_iter().map(flaws::unknown).collect());
+    } else if mean_every(cell) {
         return Ok(vec![Span::new()]);
     }
     read(cell.trim(), scheme).with_context(|| {
@@ -220,6 +226,17 @@ fn scheme_has_free_form(scheme: Scheme, version: &str) -> bool {
 
 pub fn numbers(version: &str) -> Option<Vec<u64>> {
     version.split('.').map(|it| it.parse().ok()).collect()
+}
+
+pub fn dotted(numbers: &[u64]) -> String {
+    Vec::from_iter(numbers.iter().map(u64::to_string)).join(".")
+}
+
+/// The series after a version's own, as 1.3 is for 1.2.5.
+pub fn next_series(version: &[u64]) -> Vec<u64> {
+    let mut series = version[..version.len().max(2) - 1].to_vec();
+    series.last_mut().into_iter().for_each(|it| *it = it.saturating_add(1));
+    series
 }
 
 fn is_lower(bound: Bound) -> bool {
