@@ -3,7 +3,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tallyproof_protocol::{Node, Outbox, Time};
+use tallyproof_protocol::{Dated, Node, Outbox, Time};
 
 use crate::Link;
 
@@ -61,8 +61,10 @@ impl<L: Link> Driver<L> {
         let Self { link, clock, outbox, may_rest_at } = self;
         let mut read = 0;
         let timer = node.wake_at().map(|time| clock.instant(time));
-        link.receive(until.into_iter().chain(timer).min(), &mut |from, datagram| {
-            node.receive(clock.now(), from, datagram, outbox);
+        link.receive_dated(until.into_iter().chain(timer).min(), &mut |came, from, datagram| {
+            let now = clock.now();
+            let came_at = came.map_or(now, |it| clock.time(it));
+            node.receive_dated(Dated { came_at, now }, from, datagram, outbox);
             read += 1;
         })?;
         if read >= HEAVY_READ {
@@ -73,6 +75,7 @@ impl<L: Link> Driver<L> {
                 node.wake(now, outbox);
             }
         });
+        node.note_sent(self.now());
         Ok(())
     }
 

@@ -39,4 +39,13 @@ pub trait Link {
         until: Option<Instant>,
         each: &mut dyn FnMut(SocketAddr, &[u8]),
     ) -> io::Result<()>;
+
+    /// Like [`Self::receive`]. A link that holds datagrams for its caller also says when each came.
+    fn receive_dated(
+        &mut self,
+        until: Option<Instant>,
+        each: &mut dyn FnMut(Option<Instant>, SocketAddr, &[u8]),
+    ) -> io::Result<()> {
+        self.receive(until, &mut |from, bytes| each(None, from, bytes))
+    }
 }

@@ -3,8 +3,11 @@
 //!
 //! Every host can flood the path with no relay. So what comes that way has a buffer of its own, and only a
 //! share of the state machine's time.
+//!
+//! Datagrams are dated here, so that the time for which they wait is not taken for their senders'.
 
 use std::{
+    collections::VecDeque,
     io, mem,
     net::SocketAddr,
     sync::{Arc, Condvar, Mutex, MutexGuard},
@@ -22,6 +25,9 @@ const MOST_BYTES: [usize; 2] = [32 << 20, 4 << 20];
 /// After taking what came with no relay, the state machine leaves that for this many times as long.
 const REST_FACTOR: u32 = 3;
 
+/// The sockets are read again after so many datagrams have been sent, which takes a millisecond or two.
+const SENT_AT_ONCE: usize = 128;
+
 pub struct Porter {
     shared: Arc<Shared>,
     waker: Waker,
@@ -36,13 +42,29 @@ struct Shared {
 
 #[derive(Default)]
 struct Trays {
-    leaving: Outbox,
-    /// Each datagram with its sender's address, in the order of [`MOST_BYTES`].
-    arrived: [Outbox; 2],
+    /// Each has at most [`SENT_AT_ONCE`] datagrams.
+    leaving: VecDeque<Outbox>,
+    leaving_bytes: usize,
+    /// In the order of [`MOST_BYTES`].
+    arrived: [Arrived; 2],
     /// Whether the link has returned since the state machine last looked. It may have been woken.
     has_rung: bool,
     error: Option<io::Error>,
     is_dropped: bool,
+}
+
+/// Datagrams, each with its sender's address and with when it was read.
+#[derive(Default)]
+struct Arrived {
+    datagrams: Outbox,
+    times: Vec<Instant>,
+}
+
+impl Arrived {
+    fn hand_over(&self, each: &mut dyn FnMut(Option<Instant>, SocketAddr, &[u8])) {
+        let all = self.datagrams.iter().zip(&self.times);
+        all.for_each(|(it, &came)| each(Some(came), it.to, it.bytes));
+    }
 }
 
 impl Porter {
@@ -64,23 +86,27 @@ impl Shared {
     }
 
     fn carry(&self, mut link: impl Link) {
-        let (mut arrived, mut leaving) = (Outbox::default(), Outbox::default());
+        let (mut arrived, mut until) = (Outbox::default(), None);
         loop {
-            let outcome = link.receive(None, &mut |from, bytes| arrived.push(from, bytes, 1));
-            let mut trays = self.trays();
+            let outcome = link.receive(until, &mut |from, bytes| arrived.push(from, bytes, 1));
+            let (now, mut trays) = (Instant::now(), self.trays());
             for it in arrived.iter() {
                 let path = usize::from(is_on_uplink(it.bytes));
-                if trays.arrived[path].bytes() < MOST_BYTES[path] {
-                    trays.arrived[path].push(it.to, it.bytes, 1);
+                let tray = &mut trays.arrived[path];
+                if tray.datagrams.bytes() < MOST_BYTES[path] {
+                    tray.datagrams.push(it.to, it.bytes, 1);
+                    tray.times.push(now);
                 }
             }
-            mem::swap(&mut trays.leaving, &mut leaving);
-            let is_over = trays.is_dropped || outcome.is_err();
+            let leaving = trays.leaving.pop_front().unwrap_or_default();
+            trays.leaving_bytes -= leaving.bytes();
+            until = (!trays.leaving.is_empty()).then_some(now);
+            let is_over = (trays.is_dropped && until.is_none()) || outcome.is_err();
             (trays.has_rung, trays.error) = (true, outcome.err());
             drop(trays);
             self.bell.notify_one();
             link.send(&leaving);
-            [&mut arrived, &mut leaving].into_iter().for_each(Outbox::clear);
+            arrived.clear();
             if is_over {
                 return;
             }
@@ -90,11 +116,19 @@ impl Shared {
 
 impl Link for Porter {
     fn send(&mut self, outbox: &Outbox) {
+        let (mut datagrams, mut batches) = (outbox.iter(), Vec::new());
+        while datagrams.len() > 0 {
+            let mut batch = Outbox::default();
+            let some = datagrams.by_ref().take(SENT_AT_ONCE);
+            some.for_each(|it| batch.push(it.to, it.bytes, it.copies));
+            batches.push(batch);
+        }
         let mut trays = self.shared.trays();
         let was_empty = trays.leaving.is_empty();
-        for it in outbox.iter() {
-            if trays.leaving.bytes() < MOST_BYTES[0] {
-                trays.leaving.push(it.to, it.bytes, it.copies);
+        for batch in batches {
+            if trays.leaving_bytes < MOST_BYTES[0] {
+                trays.leaving_bytes += batch.bytes();
+                trays.leaving.push_back(batch);
             }
         }
         drop(trays);
@@ -108,8 +142,16 @@ impl Link for Porter {
         until: Option<Instant>,
         each: &mut dyn FnMut(SocketAddr, &[u8]),
     ) -> io::Result<()> {
+        self.receive_dated(until, &mut |_, from, bytes| each(from, bytes))
+    }
+
+    fn receive_dated(
+        &mut self,
+        until: Option<Instant>,
+        each: &mut dyn FnMut(Option<Instant>, SocketAddr, &[u8]),
+    ) -> io::Result<()> {
         let trays = self.shared.trays();
-        let rest = (!trays.arrived[1].is_empty()).then_some(self.rests_until);
+        let rest = (!trays.arrived[1].times.is_empty()).then_some(self.rests_until);
         let until = until.into_iter().chain(rest).min();
         let wait = until.map_or(Duration::MAX, |it| it.saturating_duration_since(Instant::now()));
         let waited = self.shared.bell.wait_timeout_while(trays, wait, |it| !it.has_rung);
@@ -119,10 +161,10 @@ impl Link for Porter {
         let relayed = mem::take(&mut trays.arrived[0]);
         let direct = (self.rests_until <= Instant::now()).then(|| mem::take(&mut trays.arrived[1]));
         drop(trays);
-        relayed.iter().for_each(|it| each(it.to, it.bytes));
+        relayed.hand_over(each);
         if let Some(direct) = direct {
             let began = Instant::now();
-            direct.iter().for_each(|it| each(it.to, it.bytes));
+            direct.hand_over(each);
             self.rests_until = Instant::now() + began.elapsed() * REST_FACTOR;
         }
         Ok(())
@@ -158,5 +200,39 @@ mod tests {
             second.receive(None, &mut |from, bytes| came.push((from, bytes.to_vec()))).unwrap();
         }
         assert_eq!(came, vec![(from, b"orders".to_vec()); 3]);
+    }
+
+    /// Has one datagram at each read, which gives the number that have been sent.
+    struct Counting(usize, std::sync::mpsc::SyncSender<usize>);
+
+    impl Link for Counting {
+        fn send(&mut self, outbox: &Outbox) {
+            self.0 += outbox.iter().len();
+        }
+
+        fn receive(
+            &mut self,
+            _: Option<Instant>,
+            each: &mut dyn FnMut(SocketAddr, &[u8]),
+        ) -> io::Result<()> {
+            self.1.send(self.0).map_err(io::Error::other)?;
+            each(([127, 0, 0, 1], 1).into(), b"reply");
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn datagrams_are_dated_as_they_come_even_while_many_wait_to_leave() {
+        let waker = UdpLink::bind(([127, 0, 0, 1], 0).into()).unwrap().waker();
+        let (told, reads) = std::sync::mpsc::sync_channel(0);
+        let mut porter = Porter::start(waker, || Counting(0, told)).unwrap();
+        let mut outbox = Outbox::default();
+        (0..3 * SENT_AT_ONCE).for_each(|_| outbox.push(([127, 0, 0, 1], 1).into(), b"order", 1));
+        porter.send(&outbox);
+        assert!(reads.iter().take(4).eq((0..4).map(|it| it * SENT_AT_ONCE)));
+
+        let (before, mut dates) = (Instant::now(), Vec::new());
+        porter.receive_dated(None, &mut |came, _, _| dates.extend(came)).unwrap();
+        assert!(dates[..3].iter().all(|&it| it <= before), "{dates:?}");
     }
 }

@@ -18,7 +18,7 @@ use tallyproof_net::{Driver, Link, QuerierLink, Waker};
 use tallyproof_protocol::succession::Roles;
 use tallyproof_protocol::wire::{Frame, Kind};
 use tallyproof_protocol::{
-    Claim, Collected, Copies, Cores, Event, Health, LastHeard, Late, Node, Outbox, Progress,
+    Claim, Collected, Copies, Cores, Dated, Event, Health, LastHeard, Late, Node, Outbox, Progress,
     Prompt, Querier, Scope, Ticket, Time, Topology,
 };
 use tallyproof_question::KnownLists;
@@ -390,16 +390,24 @@ struct Tapped<'a>(&'a mut Querier, &'a Option<HuntTap>);
 
 impl Node for Tapped<'_> {
     fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8], out: &mut Outbox) {
+        self.receive_dated(now.into(), from, datagram, out);
+    }
+
+    fn receive_dated(&mut self, at: Dated, from: SocketAddr, datagram: &[u8], out: &mut Outbox) {
         match self.1 {
             Some(tap) if Frame::parse(datagram).is_some_and(|it| it.kind == Kind::HuntReply) => {
-                tap.try_send((Instant::now(), datagram.into())).ok();
+                tap.try_send((Instant::now() - (at.now - at.came_at), datagram.into())).ok();
             }
-            _ => self.0.receive(now, from, datagram, out),
+            _ => self.0.receive_dated(at, from, datagram, out),
         }
     }
 
     fn wake(&mut self, now: Time, out: &mut Outbox) {
         self.0.wake(now, out);
+    }
+
+    fn note_sent(&mut self, now: Time) {
+        self.0.note_sent(now);
     }
 
     fn wake_at(&self) -> Option<Time> {

@@ -22,7 +22,7 @@ mod tuning;
 pub mod wire;
 
 pub use agent::{Agent, Leave, MissingKeys, Silent, Subnet, SweepCache, crowd_delay, open_lists};
-pub use node::{Datagram, MAX_DATAGRAM_BYTES, Node, Outbox, Time};
+pub use node::{Datagram, Dated, MAX_DATAGRAM_BYTES, Node, Outbox, Time};
 pub use querier::{
     Asked, Capacity, Claim, Collected, Copies, Cores, EarlierMatches, Event, FlowHealth, Health,
     LATE_WITHIN, LastHeard, Late, Load, Overloaded, Pace, PathChanges, PathState, Progress,

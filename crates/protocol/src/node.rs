@@ -18,11 +18,36 @@ pub trait Node {
     /// `from` may be spoofed, and `datagram` may be anything.
     fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8], out: &mut Outbox);
 
+    /// Like [`Self::receive`], from a driver that knows for how long the datagram has waited.
+    fn receive_dated(&mut self, at: Dated, from: SocketAddr, datagram: &[u8], out: &mut Outbox) {
+        self.receive(at.now, from, datagram, out);
+    }
+
     /// Does whatever is due. Calling it early is harmless.
     fn wake(&mut self, now: Time, out: &mut Outbox);
 
     /// When `wake` next has work. Any other call may change it, and it may be in the past.
     fn wake_at(&self) -> Option<Time>;
+
+    /// The outbox of the last `wake` has just been sent. On virtual time a wake takes none, and this is
+    /// not called.
+    fn note_sent(&mut self, _now: Time) {}
+}
+
+/// A reply's two times. What lies between them is the node's own delay.
+///
+/// All that is learned of the sender goes by `came_at`. Timers go by `now`, since the node could not
+/// follow the reply up any sooner.
+#[derive(Clone, Copy, Debug)]
+pub struct Dated {
+    pub came_at: Time,
+    pub now: Time,
+}
+
+impl From<Time> for Dated {
+    fn from(now: Time) -> Self {
+        Self { came_at: now, now }
+    }
 }
 
 /// A reading of a monotonic clock, whose origin the driver chooses.

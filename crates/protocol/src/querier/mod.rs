@@ -63,7 +63,7 @@ pub use self::{
     topology::Topology,
 };
 use crate::{
-    Node, Outbox, Time,
+    Dated, Node, Outbox, Time,
     farewell::Farewells,
     tuning::TUNING,
     wire::{Announcement, Definitions, Down, Frame, FromAgent, Hint, Kind, Prompt, Sweep, Up},
@@ -569,7 +569,7 @@ impl Querier {
     }
 
     /// Authenticates a datagram from a top relay, and hands its replies to their sweep.
-    fn take_up(&mut self, now: Time, frame: Frame<'_>) -> Option<()> {
+    fn take_up(&mut self, at @ Dated { now, .. }: Dated, frame: Frame<'_>) -> Option<()> {
         let (top, id) = (RelayId(frame.id), frame.peek()?);
         let is_closed = self.closed.iter().any(|it| it.signed.id() == id);
         let sweep =
@@ -583,18 +583,18 @@ impl Querier {
         let Up { replies, .. } = sweep.receipts.topology.relay_key(top)?.open(frame)?;
         sweep.seen.insert((top, frame.mac));
         if is_closed {
-            sweep.take_late(now, (top, replies.into_owned()), &mut self.fleet);
+            sweep.take_late(at, (top, replies.into_owned()), &mut self.fleet);
             self.events.extend(sweep.close_records(now, &self.fleet).into_iter().map(Event::from));
             return Some(());
         }
-        sweep.take(now, top, replies.into_owned());
+        sweep.take(at, top, replies.into_owned());
         Some(())
     }
 
     /// Takes a datagram of the path with no relay.
     fn take_direct(
         &mut self,
-        now: Time,
+        at @ Dated { now, .. }: Dated,
         from: SocketAddr,
         frame: Frame<'_>,
         out: &mut Outbox,
@@ -619,7 +619,7 @@ impl Querier {
             self.sweeps.iter_mut().chain(&mut self.closed).find(|it| it.signed.id() == id)?;
         sweep.receipts.topology.direct_key(agent).filter(|it| it.verifies(frame))?;
         self.paths.take_reply(agent, from, &sweep.receipts.topology);
-        sweep.take_direct(now, agent, &message, &mut self.paths, &mut self.fleet)?;
+        sweep.take_direct(at, agent, &message, &mut self.paths, &mut self.fleet)?;
         self.events.extend(sweep.close_records(now, &self.fleet).into_iter().map(Event::from));
         Some(())
     }
@@ -627,15 +627,19 @@ impl Querier {
 
 impl Node for Querier {
     fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8], out: &mut Outbox) {
+        self.receive_dated(now.into(), from, datagram, out);
+    }
+
+    fn receive_dated(&mut self, at: Dated, from: SocketAddr, datagram: &[u8], out: &mut Outbox) {
         Frame::parse(datagram).and_then(|frame| match frame.kind {
-            Kind::FromChild => self.take_and_copy(now, frame, datagram),
-            Kind::FromAgent => self.take_direct_and_copy(now, from, frame, out),
+            Kind::FromChild => self.take_and_copy(at, frame, datagram),
+            Kind::FromAgent => self.take_direct_and_copy(at, from, frame, out),
             Kind::Farewell => self.farewells.take(&self.topology, from, frame),
             Kind::Pong => self
                 .fleet
                 .pings
                 .take_pong(&self.topology, frame)
-                .and_then(|()| self.count_pong(now, frame)),
+                .and_then(|()| self.count_pong(at.now, frame)),
             _ => None,
         });
     }
@@ -665,6 +669,10 @@ impl Node for Querier {
                     .extend(over.close_records(now, &self.fleet).into_iter().map(Event::from));
             }
         }
+    }
+
+    fn note_sent(&mut self, now: Time) {
+        self.sweeps.iter_mut().for_each(|it| it.note_sent(now));
     }
 
     fn wake_at(&self) -> Option<Time> {

@@ -45,6 +45,21 @@ fn a_querier_that_is_frozen_at_any_point_of_a_sweep_still_hears_every_host() {
 }
 
 #[test]
+fn a_busy_querier_does_not_take_its_own_delay_for_the_stores_round_trips() {
+    let trips = |turn| {
+        let mut world = World::new(240, 12, 3, 5);
+        world.querier_turn = ms(turn);
+        world.warm_up();
+        let mut trips =
+            Vec::from_iter(world.querier.health().flows.values().map(|it| it.round_trip));
+        trips.sort();
+        trips[trips.len() / 2]
+    };
+    let (idle, busy) = (trips(1), trips(350));
+    assert!(busy < idle + ms(30), "{busy:?} against {idle:?}");
+}
+
+#[test]
 fn a_new_leader_takes_a_burst_of_questions_after_its_predecessor_froze() {
     let mut world = World::new(240, 12, 3, 4);
     world.warm_up();

@@ -12,7 +12,7 @@ use std::{
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tallyproof_protocol::{
-    Agent, Event, Late, MAX_DATAGRAM_BYTES, Node, Outbox, Prompt, Querier, Relay, Subnet,
+    Agent, Dated, Event, Late, MAX_DATAGRAM_BYTES, Node, Outbox, Prompt, Querier, Relay, Subnet,
     SweepCache, Ticket, Time, Topology,
     wire::{self, Down, Frame, SignedSweep, is_on_uplink},
 };
@@ -47,6 +47,9 @@ pub struct World {
     /// Each meddler in turn sees every datagram that is sent, and may change it.
     pub meddlers: Vec<Meddler>,
     pub now: Time,
+    /// The querier's thread is so busy that it reads and wakes only this often.
+    pub querier_turn: Duration,
+    unread: Vec<(Time, SocketAddr, Vec<u8>)>,
     /// Every sweep so far.
     pub sweeps: Vec<SignedSweep>,
     pub proofs: Vec<Proof>,
@@ -182,6 +185,8 @@ impl World {
             queue: Box::new(|_| Some(Duration::ZERO)),
             meddlers: Vec::new(),
             now,
+            querier_turn: TICK,
+            unread: Vec::new(),
             sweeps: Vec::new(),
             proofs: Vec::new(),
             back_on: Vec::new(),
@@ -380,12 +385,25 @@ impl World {
                 let host = host.filter(|it| self.tunnelled.contains(it));
                 let direct = direct
                     .or(host.map(|n| wire::tunnel_address(AgentId(n as u32), self.tunnel_need)));
+                if to == 0 && self.querier_turn > TICK {
+                    self.unread.push((now, direct.unwrap_or(address(from)), bytes));
+                    continue;
+                }
                 self.node(to).receive(now, direct.unwrap_or(address(from)), &bytes, &mut out);
                 self.send(to, &mut out);
             }
         }
         let mut due = Vec::new();
-        add_due(std::slice::from_ref(&self.querier), 0, now, &mut due);
+        if self.querier_turn == TICK {
+            add_due(std::slice::from_ref(&self.querier), 0, now, &mut due);
+        } else if now.micros.is_multiple_of(self.querier_turn.as_micros() as u64) {
+            for (came_at, from, bytes) in std::mem::take(&mut self.unread) {
+                self.querier.receive_dated(Dated { came_at, now }, from, &bytes, &mut out);
+            }
+            self.querier.wake(now, &mut out);
+            self.querier.note_sent(now);
+            self.send(0, &mut out);
+        }
         add_due(&self.relays, 1, now, &mut due);
         add_due(&self.agents, self.agent_port(0), now, &mut due);
         for port in due {

@@ -23,7 +23,7 @@ use super::{
     intake::Way, replies::TEACHES_FOR,
 };
 use crate::{
-    Outbox, Time,
+    Dated, Outbox, Time,
     querier::{Topology, fleet_state::FleetState, paths::Paths, topology::Place},
     relay::{Budget, Context, Job, Part},
     tuning::TUNING,
@@ -535,7 +535,7 @@ impl OpenSweep {
     /// Takes a reply that this agent is known to have sent.
     pub fn take_direct(
         &mut self,
-        now: Time,
+        at @ Dated { came_at, now }: Dated,
         agent: AgentId,
         reply: &FromAgent,
         paths: &mut Paths,
@@ -552,7 +552,7 @@ impl OpenSweep {
         let part = part as usize;
         let id = topology.parts[part].id;
         if let Some((_, Some(echo))) = reply.answers() {
-            paths.budgets.entry(id.store).or_default().take_echo(now, (id, seat), echo);
+            paths.budgets.entry(id.store).or_default().take_echo(came_at, (id, seat), echo);
         }
         let was_asked =
             self.direct.asked.get(part).is_some_and(|it| it.receipts.seats.contains(seat));
@@ -565,7 +565,7 @@ impl OpenSweep {
                 let is_unheard = self.receipts.presence(agent) == Some(Presence::Unheard);
                 (is_unheard || self.receipts.unrelayed[part].contains(seat)).then_some(())?;
                 self.direct.part((part, &self.flows[part]), &topology, paths);
-                self.take_direct_receipts(now, part, &Aggregate::single(seat, receipt), fleet)?;
+                self.take_direct_receipts(at, part, &Aggregate::single(seat, receipt), fleet)?;
                 self.direct.asked.get_mut(part)?.receipts.seats.insert(seat);
                 return Some(());
             }
@@ -580,10 +580,10 @@ impl OpenSweep {
         chore.job.iter_mut().for_each(|job| job.take_reply(seat, reply, cx));
         match reply {
             &FromAgent::Receipt { receipt, .. } => {
-                self.take_direct_receipts(now, part, &Aggregate::single(seat, receipt), fleet)
+                self.take_direct_receipts(at, part, &Aggregate::single(seat, receipt), fleet)
             }
             FromAgent::Collected { receipts, .. } if asked.method == Method::OverLan => {
-                self.take_direct_receipts(now, part, receipts, fleet)
+                self.take_direct_receipts(at, part, receipts, fleet)
             }
             FromAgent::Short { .. } => {
                 asked.note_running(now, Seats::only(seat));
@@ -592,7 +592,11 @@ impl OpenSweep {
             &FromAgent::Witness { query: index, seal, signature, .. } => {
                 self.queries.get(usize::from(index)).filter(|it| it.was_requested(agent))?;
                 asked.checked.insert((seat, index)).then_some(())?;
-                self.direct_witnesses.push(now, index.into(), Witness { agent, seal, signature });
+                self.direct_witnesses.push(
+                    came_at,
+                    index.into(),
+                    Witness { agent, seal, signature },
+                );
                 Some(())
             }
             _ => None,
@@ -602,7 +606,7 @@ impl OpenSweep {
     /// An aggregate also has all that its collector has gathered for any relay.
     fn take_direct_receipts(
         &mut self,
-        now: Time,
+        at: Dated,
         part: usize,
         aggregate: &Aggregate,
         fleet: &mut FleetState,
@@ -612,17 +616,17 @@ impl OpenSweep {
         (!(aggregate.seats() - heard).is_empty()).then_some(())?;
         let Some(mut new) = self.receipts.open(&self.signed, part, aggregate) else {
             asked.method = Method::Singly;
-            asked.note_running(now, aggregate.seats() - heard);
+            asked.note_running(at.now, aggregate.seats() - heard);
             return None;
         };
-        self.take_receipts(now, &mut new, Way::Direct, fleet);
+        self.take_receipts(at, &mut new, Way::Direct, fleet);
         Some(())
     }
 
     /// Learns from the hosts that this path has brought.
     pub(super) fn hear_directly(
         &mut self,
-        now: Time,
+        Dated { came_at, now }: Dated,
         (part, seats): (usize, Seats),
         fleet: &mut FleetState,
     ) {
@@ -633,14 +637,19 @@ impl OpenSweep {
             asked.heard_at = asked.heard_at.max(now);
         }
         // As for a receipt that a relay brings, or relays could keep a slow host from ever being awaited.
-        if now - self.started_at < TEACHES_FOR {
+        if came_at - self.started_at < TEACHES_FOR {
             let topology = &self.receipts.topology;
             topology.agents(part, seats).for_each(|it| fleet.expect(now, topology, it));
             let flow = &mut self.flows[part];
-            if asked.tried_at().max(flow.late_at(TUNING.short_patience)) < now {
+            if asked.tried_at().max(flow.late_at(TUNING.short_patience)) < came_at {
                 flow.allow_for_slow_witnesses(now, seats);
-                if !flow.is_covered(now, fleet.patience(now)) {
-                    fleet.note_slow(now, topology.parts[part].id, seats, flow.is_very_late(now));
+                if !flow.is_covered(came_at, fleet.patience(now)) {
+                    fleet.note_slow(
+                        now,
+                        topology.parts[part].id,
+                        seats,
+                        flow.is_very_late(came_at),
+                    );
                 }
             }
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tallyproof_registry::{RelayId, StoreId};
 
 use super::{carriers::Carriers, testimony::Testimony};
-use crate::{Time, timing::Retry, tuning::TUNING, wire::Seats};
+use crate::{Dated, Time, timing::Retry, tuning::TUNING, wire::Seats};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Phase {
@@ -111,10 +111,11 @@ impl Flow {
     }
 
     /// Takes the seats of new receipts.
-    pub fn hear(&mut self, now: Time, seats: Seats) {
+    pub fn hear(&mut self, at: impl Into<Dated>, seats: Seats) {
+        let Dated { came_at, now } = at.into();
         debug_assert!(self.phase != Phase::Unasked);
         let patience = if self.lacks_bulk() { TUNING.long_patience } else { TUNING.short_patience };
-        if now > self.late_at(patience) || !self.overdue.is_empty() {
+        if came_at > self.late_at(patience) || !self.overdue.is_empty() {
             self.overdue |= seats;
         }
         // If the part was dark, or more than a few resting hosts are back, their outage is over.
@@ -140,7 +141,7 @@ impl Flow {
         self.resting -= seats;
         self.heard += seats.len();
         if self.heard > self.expected.len() {
-            self.sample.get_or_insert((now - self.outlook.asked_at).max(self.least_sample));
+            self.sample.get_or_insert((came_at - self.outlook.asked_at).max(self.least_sample));
         }
         debug_assert!((self.expected & self.absent).is_empty());
         debug_assert!((self.resting - self.absent).is_empty() && self.bulk_at <= self.news_at);

@@ -8,7 +8,7 @@ use tallyproof_registry::AgentId;
 
 use super::{OpenQuery, OpenSweep, Opened, Receipts, opening::Arrival};
 use crate::{
-    Time,
+    Dated, Time,
     querier::{fleet_state::FleetState, topology::Place},
     wire::Seats,
 };
@@ -30,7 +30,7 @@ pub fn admit(new: &mut Opened, receipts: &mut Receipts, queries: &mut [OpenQuery
 impl OpenSweep {
     pub(super) fn take_receipts(
         &mut self,
-        at: Time,
+        at: Dated,
         new: &mut Opened,
         way: Way<&Arrival>,
         fleet: &mut FleetState,
@@ -60,7 +60,7 @@ impl OpenSweep {
     /// Call it for each witness that a query lacked, and now has.
     pub(super) fn take_witness(
         &mut self,
-        now: Time,
+        Dated { came_at, now }: Dated,
         (query, agent, requested_at): (usize, AgentId, Time),
         way: Way,
         fleet: &mut FleetState,
@@ -80,7 +80,7 @@ impl OpenSweep {
         fleet.limits.window.take_witness();
         if self.queries[query].has_drawn(self.receipts.verdict(agent, query)) && !self.is_cut_short
         {
-            let lateness = now - (requested_at + trip);
+            let lateness = came_at - (requested_at + trip);
             self.lag.take_witness(now, lateness);
             self.note_lateness(now, part, lateness, fleet);
         }

@@ -318,7 +318,9 @@ impl OpenSweep {
         }
         // A fleet that is overloaded is spared all that no answer needs.
         if !self.is_answered() || fleet.overload.until(Stage::Overloaded) <= now {
-            for part in self.agenda.due(now) {
+            let due = self.agenda.due(now);
+            self.note_first_orders(now, &due);
+            for part in due {
                 let next = self.order(now, part, fleet, rng);
                 self.agenda.set(part, next);
             }

@@ -8,7 +8,7 @@ use std::{
 
 use super::{Flow, Opened, Presence, Receipts, carriers::Carriers, flows::Flows, low_ranks::Sieve};
 use crate::{
-    Time,
+    Dated, Time,
     querier::{
         Cores, Scope, Topology,
         cores::{Pending, Urgency},
@@ -23,7 +23,7 @@ const PARTS_PER_JOB: usize = 12;
 
 /// An aggregate that has yet to be checked.
 pub struct Arrival {
-    pub at: Time,
+    pub at: Dated,
     pub route: Route,
     pub readings: Readings,
     pub aggregate: Packed,
@@ -111,7 +111,7 @@ impl Arrivals {
         self.jobs.retain(|(_, job)| job.take().map(|parts| ended.extend(parts)).is_none());
         for OpenedPart { part, known: then, news, .. } in &mut ended {
             // Repeats must allow for the time that this took.
-            news.iter_mut().for_each(|it| it.0.at = now);
+            news.iter_mut().for_each(|it| it.0.at.now = now);
             if *then != known(receipts, *part) {
                 // The path with no relay has brought some host meanwhile, whose first receipt stands.
                 self.waiting.entry(*part).or_default().splice(..0, news.drain(..).map(|it| it.0));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tallyproof_sketch::{HostCounts, WaitedFor};
 
-use super::{OpenQuery, OpenSweep, patience::Terms};
+use super::{OpenQuery, OpenSweep, flow::Phase, patience::Terms};
 use crate::{Time, tuning::TUNING, wire::Seats};
 
 /// A shorter gap between two ticks may be one tick's work.
@@ -15,6 +15,8 @@ pub struct Freezes {
     total: Duration,
     /// How long after its time the present tick has come.
     pub lateness: Duration,
+    /// The parts whose first orders the latest tick has written.
+    just_begun: Vec<usize>,
 }
 
 impl OpenSweep {
@@ -31,6 +33,27 @@ impl OpenSweep {
             self.usually_done_at = self.usually_done_at + gap;
             self.direct.skip(gap);
             self.flows.iter_mut().for_each(|flow| flow.skip(gap));
+        }
+    }
+
+    /// Call it before a tick visits these parts.
+    pub(super) fn note_first_orders(&mut self, now: Time, due: &[usize]) {
+        let begins = |&&part: &&usize| {
+            self.flows[part].phase == Phase::Unasked && self.flows[part].outlook.asked_at <= now
+        };
+        self.freezes.just_begun = due.iter().filter(begins).copied().collect();
+    }
+
+    /// A part's clocks start when its first order leaves, however late the tick was and however long it took.
+    pub fn note_sent(&mut self, now: Time) {
+        for part in std::mem::take(&mut self.freezes.just_begun) {
+            let flow = &mut self.flows[part];
+            flow.outlook.asked_at = now;
+            let due_at = flow.due_at();
+            for time in [&mut flow.bulk_at, &mut flow.news_at, &mut flow.return_at] {
+                *time = due_at.max(*time);
+            }
+            (flow.orders.began_at, flow.orders.sent_at) = (now, now);
         }
     }
 

@@ -12,7 +12,7 @@ use super::{
     opening::Arrival,
 };
 use crate::{
-    Time,
+    Dated, Time,
     querier::{Cores, fleet_state::FleetState},
     tuning::TUNING,
     wire::{Content, Packed, Reply, Seats},
@@ -24,7 +24,7 @@ pub const TEACHES_FOR: Duration = Duration::from_millis(3700);
 impl OpenSweep {
     /// Takes the replies in a datagram that `top` is known to have sent. No honest relay has receipts
     /// of a part that has yet to be ordered.
-    pub fn take(&mut self, at: Time, top: RelayId, replies: Vec<Reply<Packed>>) {
+    pub fn take(&mut self, at: Dated, top: RelayId, replies: Vec<Reply<Packed>>) {
         self.orders.informed.insert(top);
         let topology = &Arc::clone(&self.receipts.topology);
         for Reply { route, content, .. } in
@@ -43,10 +43,15 @@ impl OpenSweep {
                 }
                 Content::Text { part, seat, query, text } => {
                     let Some(part) = topology.part_index(part) else { continue };
-                    self.take_text(at, (part, seat), query.into(), &text);
+                    self.take_text(at.now, (part, seat), query.into(), &text);
                 }
                 Content::Witnesses { query, report } => {
-                    self.reports.push(route, (query, &self.queries), report, topology);
+                    self.reports.push(
+                        (at.came_at, route),
+                        (query, &self.queries),
+                        report,
+                        topology,
+                    );
                 }
                 Content::Rejected { query, report } => {
                     self.reports.examine(route, (query, &self.queries), report, topology);
@@ -66,16 +71,17 @@ impl OpenSweep {
     /// Like [`Self::take`] once the sweep is closed, for the late record and to learn which hosts are slow.
     pub fn take_late(
         &mut self,
-        at: Time,
+        at: Dated,
         (top, mut replies): (RelayId, Vec<Reply<Packed>>),
         fleet: &mut FleetState,
     ) {
         replies.retain(|reply| matches!(reply.content, Content::Receipts { .. }));
         self.take(at, top, replies);
         let of = (&*self.receipts, &self.signed, &Vec::new as _);
-        for (arrival, mut new) in self.arrivals.open(at, &mut self.flows, of, &Cores::default()) {
+        let opened = self.arrivals.open(at.now, &mut self.flows, of, &Cores::default());
+        for (arrival, mut new) in opened {
             self.note_lag(at, &new, fleet);
-            if at - self.started_at < TEACHES_FOR || self.is_lagging() {
+            if at.came_at - self.started_at < TEACHES_FOR || self.is_lagging() {
                 self.take_receipts(at, &mut new, Way::Relayed(&arrival), fleet);
             } else {
                 admit(&mut new, Arc::make_mut(&mut self.receipts), &mut self.queries);
@@ -102,21 +108,27 @@ impl OpenSweep {
         cores.discard(opened);
 
         let topology = Arc::clone(&self.receipts.topology);
-        for (at, query, witness) in
+        for (came_at, query, witness) in
             self.direct_witnesses.check(&mut self.queries, &topology.registry, cores)
         {
-            if let Some(requested_at) = self.queries[query].insert(at, witness, &topology) {
-                self.take_witness(now, (query, witness.agent, requested_at), Way::Direct, fleet);
+            if let Some(requested_at) = self.queries[query].insert(came_at, witness, &topology) {
+                let at = Dated { came_at, now };
+                self.take_witness(at, (query, witness.agent, requested_at), Way::Direct, fleet);
             }
         }
         let witnesses = self.reports.check(now, &mut self.queries, &self.receipts, cores);
-        for (query, (agent, requested_at)) in witnesses {
-            self.take_witness(now, (query, agent, requested_at), Way::Relayed(()), fleet);
+        for (came_at, answered) in witnesses {
+            self.take_witness(Dated { came_at, now }, answered, Way::Relayed(()), fleet);
         }
     }
 
-    fn note_lag(&mut self, at: Time, new: &Opened, fleet: &mut FleetState) {
-        let lateness = at - self.flows[new.part].due_at();
+    fn note_lag(
+        &mut self,
+        Dated { came_at, now: at }: Dated,
+        new: &Opened,
+        fleet: &mut FleetState,
+    ) {
+        let lateness = came_at - self.flows[new.part].due_at();
         if !self.is_cut_short {
             self.lag.take_receipts(
                 at,
@@ -149,26 +161,26 @@ impl OpenSweep {
         fleet: &mut FleetState,
     ) {
         let is_lagging = self.is_lagging();
-        let (at, flow) = (arrival.at, &mut self.flows[part]);
+        let (Dated { came_at, now: at }, flow) = (arrival.at, &mut self.flows[part]);
         let back = seats & self.receipts.seats(part, Presence::Away);
         let back = self.receipts.topology.agents(part, back);
-        fleet.absences.returned.extend(back.map(|it| (it, arrival.at)));
+        fleet.absences.returned.extend(back.map(|it| (it, at)));
         // A top relay can write any route on a reply, so no relay gets credit for hosts that it was not asked for.
         let contested = match flow.carriers.is_primary(&arrival.route) {
-            true if !flow.is_contested(at) => Seats::default(),
+            true if !flow.is_contested(came_at) => Seats::default(),
             false if flow.phase == Phase::Primary => Seats::default(),
             _ => seats,
         };
         flow.carriers.credit(&arrival.route, contested.len());
-        let is_very_late = flow.is_very_late(at);
+        let is_very_late = flow.is_very_late(came_at);
         let is_working = flow.lacks_bulk() && !(seats & flow.expected).is_empty();
         let had_most = flow.sample.is_some();
-        let is_covered = flow.is_covered(at, fleet.patience(at));
+        let is_covered = flow.is_covered(came_at, fleet.patience(at));
         // Hosts that are late together are behind a queue, unless they alone are that far behind.
         let is_slow = flow.expected.len() <= TUNING.few_hosts || (is_very_late && !is_lagging);
         let is_nearly_late = flow.expected.len() <= TUNING.few_hosts
-            && at + TUNING.longest_pause > flow.late_at(TUNING.short_patience);
-        flow.hear(at, seats);
+            && came_at + TUNING.longest_pause > flow.late_at(TUNING.short_patience);
+        flow.hear(arrival.at, seats);
         let learned = fleet.hear(at, self.receipts.topology.parts[part].id, seats);
         learned.nearly_late -= seats;
         learned.nearly_late |= if is_nearly_late { seats } else { Seats::default() };

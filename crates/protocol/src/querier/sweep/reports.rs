@@ -33,11 +33,12 @@ const MAX_BATCHES: usize = 256;
 /// layer has its own, or a relay could use them up by accusing its children.
 const MAX_EXAMINED: usize = 8;
 
-/// A host whose witness was lacking, and when that was requested.
-type Answered = (AgentId, Time);
+/// When a witness came that was lacking. Then its query and host, and when it was requested.
+type Answered = (Time, (usize, AgentId, Time));
 
 /// A report whose queries are all in the sweep.
 struct Unchecked {
+    came_at: Time,
     route: Route,
     query: PerWitness<u8>,
     digest: PerWitness<Digest>,
@@ -48,8 +49,8 @@ struct Unchecked {
 #[derive(Default)]
 struct Batch {
     reports: Vec<Unchecked>,
-    /// Those that their queries do not have yet.
-    new: BTreeSet<(u8, Witness)>,
+    /// Those that their queries do not have yet, each with when it first came.
+    new: BTreeMap<(u8, Witness), Time>,
 }
 
 pub struct Reports {
@@ -99,7 +100,7 @@ impl Reports {
     /// Queues a report for `check`, unless it is malformed.
     pub fn push(
         &mut self,
-        route: Route,
+        (came_at, route): (Time, Route),
         (query, queries): (PerWitness<u8>, &[OpenQuery]),
         report: Report,
         topology: &Topology,
@@ -109,7 +110,7 @@ impl Reports {
             && route.last() == Some(&report.relay)
             && (1..=WITNESSES_PER_REPORT).contains(&report.witnesses.len());
         if is_sound && !self.is_ignored(&route) {
-            self.unchecked.push_back(Unchecked { route, query, digest, report });
+            self.unchecked.push_back(Unchecked { came_at, route, query, digest, report });
         }
     }
 
@@ -201,7 +202,7 @@ impl Reports {
         queries: &mut [OpenQuery],
         receipts: &Receipts,
         cores: &Cores,
-    ) -> Vec<(usize, Answered)> {
+    ) -> Vec<Answered> {
         let (topology, mut arrived) = (&*receipts.topology, Vec::new());
         // A lone query's witnesses are few, and come through every relay, so none is left for later.
         let cores = if queries.len() > 1 { cores } else { &Cores::default() };
@@ -266,10 +267,11 @@ impl Reports {
         (batch, checked): (Batch, Vec<Checked>),
         queries: &mut [OpenQuery],
         topology: &Topology,
-    ) -> Vec<(usize, Answered)> {
+    ) -> Vec<Answered> {
         self.note_routes(&batch.reports, topology);
-        let insert = |((query, _), it): ((u8, Witness), Checked)| {
-            Some((query.into(), (it.agent, queries[usize::from(query)].insert(now, it, topology)?)))
+        let insert = |(((query, _), came_at), it): (((u8, Witness), Time), Checked)| {
+            let requested_at = queries[usize::from(query)].insert(now, it, topology)?;
+            Some((came_at, (query.into(), it.agent, requested_at)))
         };
         batch.new.into_iter().zip(checked).filter_map(insert).collect()
     }
@@ -317,12 +319,14 @@ fn digests(query: &PerWitness<u8>, queries: &[OpenQuery]) -> Option<PerWitness<D
 
 impl Batch {
     fn hosts(&self) -> impl Iterator<Item = (u8, AgentId)> {
-        self.new.iter().map(|(query, it)| (*query, it.agent))
+        self.new.keys().map(|(query, it)| (*query, it.agent))
     }
 
     fn add(&mut self, next: Unchecked, queries: &[OpenQuery]) {
         let all = next.query.iter().zip(next.report.witnesses.iter().copied());
-        self.new.extend(all.filter(|(query, it)| queries[usize::from(*query)].should_verify(it)));
+        for new in all.filter(|(query, it)| queries[usize::from(*query)].should_verify(it)) {
+            self.new.entry(new).or_insert(next.came_at);
+        }
         self.reports.push(next);
     }
 
@@ -333,7 +337,7 @@ impl Batch {
         registry: &Arc<Registry>,
     ) -> impl FnOnce() -> Option<Vec<Checked>> + use<> {
         let new =
-            Vec::from_iter(self.new.iter().map(|&(at, it)| (it, queries[usize::from(at)].digest)));
+            Vec::from_iter(self.new.keys().map(|&(at, it)| (it, queries[usize::from(at)].digest)));
         let (registry, mut rng) = (Arc::clone(registry), StdRng::from_rng(&mut queries[0].rng));
         move || {
             let claim =

@@ -145,7 +145,8 @@ impl Querier {
         replies.retain_mut(|(came, datagram)| {
             *came += gap;
             Frame::parse(datagram).is_some_and(|it| {
-                it.kind == Kind::FromAgent || self.take_up(started_at + *came, it).is_some()
+                it.kind == Kind::FromAgent
+                    || self.take_up((started_at + *came).into(), it).is_some()
             })
         });
         let sweep = &mut self.sweeps[at];

@@ -11,7 +11,7 @@ use super::{
 };
 use crate::querier::sweep::Tried;
 use crate::{
-    Outbox, Time,
+    Dated, Outbox, Time,
     querier::{
         Querier, Ticket,
         sweep::{OpenQuery, OpenSweep},
@@ -208,7 +208,7 @@ impl Querier {
     /// up its share, and then have hosts testify whose receipts the successor lacks.
     pub(in crate::querier) fn take_and_copy(
         &mut self,
-        now: Time,
+        at @ Dated { came_at, now }: Dated,
         frame: Frame<'_>,
         datagram: &[u8],
     ) -> Option<()> {
@@ -219,10 +219,10 @@ impl Querier {
             .get(&id)
             .is_none_or(|it| it.has_room_for(frame.id))
             .then_some(())?;
-        self.take_up(now, frame)?;
+        self.take_up(at, frame)?;
         // Not in `take_up`, since a copy says nothing of the successor's own links.
         let sweep = self.sweeps.iter().find(|it| it.signed.id() == id)?;
-        self.fleet.pings.heard(RelayId(frame.id), now - sweep.started_at);
+        self.fleet.pings.heard(RelayId(frame.id), came_at - sweep.started_at);
         self.takeover.testator.heard_at = now;
         let original = self.takeover.testator.originals.get_mut(&id)?;
         *original.by_top_relay.entry(frame.id).or_default() += 1;
@@ -233,12 +233,12 @@ impl Querier {
     /// Takes a host's datagram, and copies it if it has a new receipt or witness.
     pub(in crate::querier) fn take_direct_and_copy(
         &mut self,
-        now: Time,
+        at @ Dated { now, .. }: Dated,
         from: SocketAddr,
         frame: Frame<'_>,
         out: &mut Outbox,
     ) -> Option<()> {
-        self.take_direct(now, from, frame, out)?;
+        self.take_direct(at, from, frame, out)?;
         let message = frame.peek().filter(|it| !matches!(it, FromAgent::Text { .. }))?;
         self.takeover.testator.originals.get_mut(&message.answers()?.0)?.add(now, frame.datagram);
         Some(())

@@ -42,14 +42,14 @@ impl OpenSweep {
                 let query = self.queries.get_mut(index)?;
                 let witness = witness.check(&query.digest, &topology.registry.agent_key(agent)?)?;
                 let requested_at = query.insert(now, witness, &topology)?;
-                self.take_witness(now, (index, agent, requested_at), Way::Direct, fleet);
+                self.take_witness(now.into(), (index, agent, requested_at), Way::Direct, fleet);
                 return Some(());
             }
             _ => return None,
         };
         // It has only just been asked, so none of its hosts passes for slow.
         self.direct.part((part, flow), &topology, paths).asked_at = now;
-        self.take_direct_receipts(now, part, receipts, fleet)?;
+        self.take_direct_receipts(now.into(), part, receipts, fleet)?;
         // They count towards the bound.
         self.direct.asked.get_mut(part)?.receipts.seats = self.receipts.bypassed[part];
         Some(())
