@@ -2,6 +2,7 @@
 
 import json
 import unittest
+from itertools import pairwise
 
 from tallyproof import Progress
 from tallyproof.failover import Asking, Call, Event
@@ -113,6 +114,18 @@ class FailoverTest(unittest.TestCase):
         self.assertEqual(
             SimulatedLine(lambda _, call, now: healthy(call) if now > 1 else [(0.01, reply(429))]).reply, SAVED
         )
+
+    def test_after_a_429_no_querier_is_asked_until_its_retry_after_has_passed(self):
+        for told, least, attempts in [(None, 1, (2, 3)), (1, 1, (2, 3)), (0, 0.2, range(8, 13)), (3, 3, (1,))]:
+            times = SimulatedLine(lambda *_, told=told: [(0.01, Reply(429, retry_after=told))]).times()
+            self.assertIn(len(times), attempts)
+            self.assertTrue(all(later - earlier >= least for earlier, later in pairwise(times)), times)
+
+    def test_the_retry_after_of_a_503_holds_only_for_its_querier(self):
+        refusal = [(0.01, Reply(503, retry_after=1))]
+        line = SimulatedLine(lambda _, call, now: healthy(call) if now > 0.1 else refusal)
+        self.assertEqual((line.reply, line.asked()), (SAVED, [0, 1, 2, 3, 4, 0]))
+        self.assertTrue(line.times()[4] < 0.1 and 1 < line.times()[5] < 1.1, line.times())
 
     def test_an_answer_that_came_while_this_process_stood_still_is_not_lost(self):
         class StalledLine(SimulatedLine):

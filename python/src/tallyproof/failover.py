@@ -4,7 +4,6 @@ All attempts share an idempotency key, so only one answer is saved. The rules an
 and crates/api/src/client/failover.rs gives their reasons. Times are in seconds.
 """
 
-import random
 import time
 from dataclasses import dataclass
 from enum import Enum, IntEnum, auto
@@ -12,14 +11,16 @@ from queue import Empty, SimpleQueue
 
 from .lookout import Lookout
 from .results import Json
-from .transport import QUERIES, Progress, Reply, Transport, Watcher, in_background
+from .transport import QUERIES, Progress, Reply, Transport, Watcher, in_background, spread
 
 GIVE_UP_AFTER = 4.85
 # The time allowed for a reply to travel back.
 TRAVEL = 0.15
 # With less time left than these, no attempt starts, the last call is made, and an overloaded fleet is left alone.
 LEAST_USEFUL, LAST_CALL, WORTH_QUEUEING = 1.0, 0.7, 2.5
-LOOK_EVERY, RETRY_AFTER, OVERLOAD_PAUSE = 0.02, 0.2, 0.1
+LOOK_EVERY, PAUSE = 0.02, 0.2
+# The Retry-After of a 429 that came as an event, and so with no headers.
+OVERLOAD_PAUSE = 1.0
 # A querier that still cannot save after this long is not just waiting for an election.
 ELECTION = 1.75
 
@@ -115,11 +116,11 @@ class Asking:
         self._lookout = Lookout(line.queriers, began)
         self._open: dict[Call, set[int]] = {call: set() for call in Call}
         self._fallen_back_on: set[int] = set()
-        self._has_made_last_call = False
+        self._has_made_last_call = self._has_given_up = False
         self._best, self._worth = Reply(failure="no querier replied within 5 s"), Preference.NO_REPLY
 
     def run(self) -> Reply:
-        while self._worth is not Preference.FINAL:
+        while self._worth is not Preference.FINAL and not self._has_given_up:
             # What has arrived is read first, in case it was this process that stood still.
             event = self._line.next_event(0)
             if event is None:
@@ -134,11 +135,7 @@ class Asking:
     def _carry_on(self, left: float) -> bool:
         """Starts the calls that are due. Returns whether a better reply may yet come."""
         attempts = self._open[Call.ATTEMPT]
-        is_idle = not attempts and not self._open[Call.FALLBACK]
-        is_overloaded = self._worth is Preference.OVERLOADED and self._lookout.has_tried_all()
-        if is_idle and is_overloaded and left < WORTH_QUEUEING:
-            return False
-        is_hopeless = is_idle and left < LEAST_USEFUL
+        is_hopeless = self._is_idle() and left < LEAST_USEFUL
         if not self._has_made_last_call and (is_hopeless or left <= LAST_CALL):
             self._has_made_last_call = True
             for idle in set(self._line.queriers) - attempts:
@@ -176,7 +173,8 @@ class Asking:
         if call is Call.ATTEMPT:
             if reply.status == 503:
                 self._fall_back(querier, now)
-            self._lookout.failed(querier, now + self._pause())
+            self._obey(querier, reply, now)
+            self._lookout.failed(querier, now + (PAUSE if self._lookout.has_tried_all() else 0))
         elif call is Call.FALLBACK and worth < Preference.UNSAVED:
             self._fallen_back_on.discard(querier)  # It ran no query, so it may be asked again.
 
@@ -187,7 +185,14 @@ class Asking:
             self._fallen_back_on.add(querier)
             self._start(querier, Call.FALLBACK, left)
 
-    def _pause(self) -> float:
-        if not self._lookout.has_tried_all():
-            return 0
-        return OVERLOAD_PAUSE * random.uniform(0.5, 1.5) if self._worth is Preference.OVERLOADED else RETRY_AFTER
+    def _obey(self, querier: int, reply: Reply, now: float) -> None:
+        """All queriers lead to one sweeper, so a 429's Retry-After holds for them all."""
+        if reply.status == 429:
+            until = now + spread(OVERLOAD_PAUSE if reply.retry_after is None else max(reply.retry_after, PAUSE))
+            self._has_given_up = self._is_idle() and until + WORTH_QUEUEING > self._deadline
+            self._lookout.leave_alone(None, until)
+        else:
+            self._lookout.leave_alone(querier, now + (reply.retry_after or 0))
+
+    def _is_idle(self) -> bool:
+        return not self._open[Call.ATTEMPT] and not self._open[Call.FALLBACK]

@@ -4,6 +4,7 @@ A querier that runs sends progress events, so only silence, or its own word that
 The rules and the times are the command line's, in crates/api/src/client/lookout.rs. Times are in seconds.
 """
 
+import math
 from collections.abc import Container, Iterable
 from dataclasses import dataclass
 
@@ -30,6 +31,7 @@ class Seen:
     attempts: int = 0
     is_probed: bool = False
     readiness: Readiness | None = None
+    rests_until: float = -math.inf
 
     def ready_since(self, now: float) -> float | None:
         run = self.readiness
@@ -51,7 +53,7 @@ class Lookout:
 
     def next_attempt(self, now: float, busy: Container[int]) -> int | None:
         """The querier to ask now, if it is time for another attempt. Those that are `busy` have one."""
-        idle = [it for it in self._seen.values() if it.querier not in busy]
+        idle = [it for it in self._seen.values() if it.querier not in busy and it.rests_until <= now]
         if not idle:
             return None
         best = min(idle, key=lambda it: (it.attempts, it.ready_since(now) is None, it.readiness is None))
@@ -87,6 +89,11 @@ class Lookout:
     def failed(self, querier: int, retry_at: float) -> None:
         if self._newest and self._newest.querier == querier:
             self._newest, self._retry_at = None, retry_at
+
+    def leave_alone(self, querier: int | None, until: float) -> None:
+        """No attempt goes to that querier `until` then, or with None to any."""
+        for it in self._seen.values() if querier is None else [self._seen[querier]]:
+            it.rests_until = max(it.rests_until, until)
 
     def has_tried_all(self) -> bool:
         return all(it.attempts for it in self._seen.values())

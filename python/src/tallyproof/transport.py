@@ -1,6 +1,8 @@
 """Requests to the queriers, and passing over those that cannot serve one."""
 
 import json
+import random
+import re
 import ssl
 import time
 from collections.abc import Callable, Iterable, Mapping
@@ -59,6 +61,7 @@ class Reply:
     body: bytes = b""
     is_out_of_date: bool = False
     failure: str = ""
+    retry_after: int | None = None
 
     @property
     def is_final(self) -> bool:
@@ -110,6 +113,11 @@ def route(*names: str, **query: object) -> str:
     if any(name in ("", ".", "..") for name in names):  # These would lead to another route.
         raise ValueError("a name or an ID cannot be empty, or only dots")
     return "/v1/" + "/".join(quote(name, safe="") for name in names) + (asked and f"?{asked}")
+
+
+def spread(pause: float) -> float:
+    """A little longer, so that clients which were refused together do not come back together."""
+    return pause * random.uniform(1, 1.2)
 
 
 def in_background(work: Callable[..., object], *arguments: object) -> None:
@@ -165,9 +173,10 @@ class Transport:
         while True:
             reply = self._at_any(lambda querier: self.send(querier, method, path, body, headers=headers))
             patience = RETRY_FOR_S if reply.status in (429, 503) else SETTLE_AFTER_S if reply.is_out_of_date else 0
-            if time.monotonic() - began >= patience:
+            told = reply.retry_after or 0
+            if time.monotonic() - began + told >= patience:
                 return reply.success()
-            time.sleep(RETRY_EVERY_S)
+            time.sleep(max(RETRY_EVERY_S, spread(told)))
 
     def probe(self, querier: int, path: str = "/healthz") -> Reply:
         return self.send(querier, "GET", path, timeout=PROBE_TIMEOUT_S)
@@ -234,7 +243,9 @@ class Transport:
             )
             if watcher and response.headers.get("Content-Type", "").startswith(EVENTS):
                 return read_events(response, watcher)
-            return Reply(response.status, response.read(), "tallyproof-out-of-date" in response.headers)
+            told = re.fullmatch("[0-9]{1,9}", response.headers.get("Retry-After", ""))
+            is_out_of_date = "tallyproof-out-of-date" in response.headers
+            return Reply(response.status, response.read(), is_out_of_date, retry_after=int(told[0]) if told else None)
 
         try:
             try:

@@ -40,7 +40,7 @@ pub fn read(stream: impl BufRead, watcher: &Watcher) -> io::Result<Reply> {
     let cut_short =
         || io::Error::new(ErrorKind::UnexpectedEof, "the reply ended before its answer");
     let (status, body) = answer.ok_or_else(cut_short)?;
-    Ok(Reply { status, body: body.into(), is_out_of_date: false })
+    Ok(Reply { status, body: body.into(), is_out_of_date: false, retry_after: None })
 }
 
 #[cfg(test)]

@@ -5,6 +5,9 @@
 //! is saved. When it is too late for another attempt, the client makes a *last call*: it asks the
 //! idle queriers whether an answer has been saved under that key.
 //!
+//! All queriers lead to one sweeper, so after a 429 none is asked until its `Retry-After` has passed.
+//! That of any other refusal holds only for the querier that sent it.
+//!
 //! A querier that cannot save refuses any request with a key. If the refusals last longer than an
 //! election, and no ready querier is working on the question, the client also says that a count
 //! which is not saved will do.
@@ -19,7 +22,7 @@ use tallyproof_sketch::{AskOptions, Doubt};
 use ureq::http::Method;
 
 use super::lookout::Lookout;
-use super::{Client, GIVE_UP_AFTER, QUERIES, Reply, question_json};
+use super::{Client, GIVE_UP_AFTER, QUERIES, Reply, question_json, spread};
 
 /// The time allowed for a reply to travel back from the querier.
 const TRAVEL: Duration = Duration::from_millis(150);
@@ -31,10 +34,9 @@ const LAST_CALL: Duration = Duration::from_millis(700);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// The pause after an attempt fails, once every querier has been tried.
-const RETRY_AFTER: Duration = Duration::from_millis(200);
-/// The mean pause before retrying after a 429. It is short, because bursts pass quickly and a
-/// refusal costs little.
-const OVERLOAD_PAUSE: Duration = Duration::from_millis(100);
+const PAUSE: Duration = Duration::from_millis(200);
+/// The `Retry-After` of a 429 that came as an event, and so with no headers.
+const OVERLOAD_PAUSE: Duration = Duration::from_secs(1);
 /// Stop retrying an overloaded fleet with less time left than this, since the answer would be
 /// incomplete.
 const WORTH_QUEUEING: Duration = Duration::from_millis(2500);
@@ -97,20 +99,22 @@ pub fn ask(client: &Client, expression: &str, options: &AskOptions) -> Result<Re
                     client.prefer(querier);
                     return outcome;
                 }
+                let is_overloaded = preference(&outcome) == Preference::Overloaded;
+                let told = outcome.as_ref().ok().and_then(|it| it.retry_after);
                 if preference(&outcome) >= preference(&best) {
                     best = outcome;
                 }
-                let all_tried = lookout.has_tried_all();
-                let pause = match preference(&best) {
-                    _ if !all_tried => Duration::ZERO,
-                    Preference::Overloaded => OVERLOAD_PAUSE.mul_f64(rand::random_range(0.5..1.5)),
-                    _ => RETRY_AFTER,
-                };
-                let is_settled = preference(&best) == Preference::Overloaded
-                    && Instant::now() + pause + WORTH_QUEUEING > deadline;
-                if all_tried && waiting_on.is_empty() && fallback.open == 0 && is_settled {
-                    break;
+                if is_overloaded {
+                    let until = now + spread(told.unwrap_or(OVERLOAD_PAUSE).max(PAUSE));
+                    let is_idle = waiting_on.is_empty() && fallback.open == 0;
+                    if is_idle && until + WORTH_QUEUEING > deadline {
+                        break;
+                    }
+                    lookout.leave_alone(None, until);
+                } else {
+                    lookout.leave_alone(Some(querier), now + told.unwrap_or_default());
                 }
+                let pause = if lookout.has_tried_all() { PAUSE } else { Duration::ZERO };
                 lookout.failed(querier, now + pause);
             }
             Ok(Event::Fallback(querier, outcome)) => {
@@ -283,7 +287,53 @@ fn probe(client: &Client, querier: usize, events: &Sender<Event>) {
 
 #[cfg(test)]
 mod tests {
+    use std::io::{BufRead, BufReader, Read, Write};
+    use std::net::TcpListener;
+
     use super::*;
+    use crate::client::ClientConfig;
+
+    /// When the question's attempts reach so many queriers, which all refuse it in this way.
+    fn attempts(queriers: usize, status: u16, retry_after: u32) -> Vec<Instant> {
+        let (listener, (note, noted)) =
+            (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel());
+        let config: ClientConfig = toml::from_str("url = ['https://q']\ntoken = 't'").unwrap();
+        let http = ureq::Agent::config_builder().proxy(None).http_status_as_error(false).build();
+        let urls = vec![format!("http://{}", listener.local_addr().unwrap()); queriers].into();
+        let client = Client { urls, http: http.new_agent(), ..Client::new(&config).unwrap() };
+        thread::spawn(move || {
+            for mut stream in listener.incoming().flatten() {
+                let (mut reader, mut head) = (BufReader::new(&stream), String::new());
+                while reader.read_line(&mut head).unwrap() > 2 {}
+                let length = head.lines().find_map(|it| it.strip_prefix("content-length: "));
+                let mut body = vec![0; length.map_or(0, |it| it.parse().unwrap())];
+                reader.read_exact(&mut body).unwrap();
+                // A last call and a fallback ask for something else.
+                if serde_json::from_slice::<Value>(&body).is_ok_and(|it| {
+                    it["only_if_saved"].is_null() && it["even_if_unsaved"].is_null()
+                }) {
+                    note.send(Instant::now()).ok();
+                }
+                let headers = format!("retry-after: {retry_after}\r\nconnection: close");
+                write!(stream, "HTTP/1.1 {status} No\r\n{headers}\r\n\r\n").ok();
+            }
+        });
+        assert_eq!(client.ask("true").unwrap().status, status);
+        noted.try_iter().collect()
+    }
+
+    #[test]
+    fn no_querier_is_asked_again_before_its_retry_after_and_a_429_holds_for_all() {
+        thread::scope(|scope| {
+            for (queriers, status, seconds) in [(5, 429, 1), (5, 429, 3), (1, 503, 1)] {
+                scope.spawn(move || {
+                    let times = attempts(queriers, status, seconds);
+                    let pause = Duration::from_secs(seconds.into());
+                    assert!(times.is_sorted_by(|a, b| *a + pause <= *b), "{status}: {times:?}");
+                });
+            }
+        });
+    }
 
     #[test]
     fn of_two_queriers_that_are_out_of_touch_the_one_that_heard_the_fleet_is_preferred() {
@@ -296,6 +346,7 @@ mod tests {
             status: 200,
             body: it.to_string().into(),
             is_out_of_date: false,
+            retry_after: None,
         });
         assert!(replies.map(|it| preference(&Ok(it))).is_sorted_by(|a, b| a < b));
     }

@@ -34,6 +34,8 @@ struct Seen {
     is_probed: bool,
     probe_at: Instant,
     readiness: Option<Readiness>,
+    /// It has asked for no attempt before this.
+    rests_until: Instant,
 }
 
 /// A run of probes with the same result.
@@ -52,13 +54,15 @@ impl Lookout {
             is_probed: false,
             probe_at: now,
             readiness: None,
+            rests_until: now,
         };
         Self { queriers: in_order.map(seen).collect(), newest: Attempt::Failed { retry_at: now } }
     }
 
     /// The querier to ask now, if it is time for another attempt. Those that are `busy` have one.
     pub fn next_attempt(&mut self, now: Instant, busy: &[usize]) -> Option<usize> {
-        let idle = self.queriers.iter().filter(|it| !busy.contains(&it.querier));
+        let idle =
+            self.queriers.iter().filter(|it| !busy.contains(&it.querier) && it.rests_until <= now);
         let next = idle.min_by_key(|it| {
             (it.attempts, it.ready_since(now).is_none(), it.readiness.is_none())
         })?;
@@ -124,6 +128,12 @@ impl Lookout {
         if matches!(self.newest, Attempt::Open { querier, .. } if querier == at) {
             self.newest = Attempt::Failed { retry_at };
         }
+    }
+
+    /// No attempt goes to that querier `until` then, or with `None` to any.
+    pub fn leave_alone(&mut self, querier: Option<usize>, until: Instant) {
+        let meant = self.queriers.iter_mut().filter(|it| querier.is_none_or(|q| q == it.querier));
+        meant.for_each(|it| it.rests_until = it.rests_until.max(until));
     }
 
     pub fn has_tried_all(&self) -> bool {

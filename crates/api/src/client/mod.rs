@@ -26,6 +26,7 @@ use tallyproof_files as files;
 use tallyproof_registry::SecretKey;
 use tallyproof_sketch::{AskOptions, HostList, HostState};
 use ureq::config::ConfigBuilder;
+use ureq::http::header::RETRY_AFTER;
 use ureq::http::{Method, Request, Uri};
 use ureq::tls::{PemItem, RootCerts, TlsConfig};
 use ureq::typestate::AgentScope;
@@ -83,6 +84,8 @@ pub struct Reply {
     pub body: Vec<u8>,
     /// The querier could not be sure that this is current.
     pub is_out_of_date: bool,
+    /// Its `Retry-After`, if it is a refusal.
+    pub retry_after: Option<Duration>,
 }
 
 impl Client {
@@ -259,11 +262,12 @@ impl Client {
                 Err(_) if accepted => {}
                 _ => return outcome?.success(),
             }
-            if Instant::now() >= deadline {
+            let told = outcome.as_ref().ok().and_then(|it| it.retry_after).unwrap_or_default();
+            if Instant::now() + told >= deadline {
                 outcome?.success()?;
                 bail!("the change is saved but has not taken effect yet: run this again to check");
             }
-            thread::sleep(pause.mul_f64(rand::random_range(0.75..1.25)));
+            thread::sleep(pause.mul_f64(rand::random_range(0.75..1.25)).max(spread(told)));
             // Back off further from a querier in trouble, since thousands of clients may be
             // waiting.
             let healthy = outcome.is_ok_and(|reply| reply.status == 202);
@@ -413,7 +417,11 @@ impl Client {
                 (self.warn)(NOT_KEPT);
             }
             let is_out_of_date = response.headers().contains_key(OUT_OF_DATE_HEADER);
-            Ok((Reply { status: response.status().as_u16(), body, is_out_of_date }, is_encrypted))
+            let status = response.status().as_u16();
+            let retry_after = response.headers().get(RETRY_AFTER).filter(|_| status >= 400);
+            let retry_after = retry_after.and_then(|it| it.to_str().ok()?.parse::<u32>().ok());
+            let retry_after = retry_after.map(|seconds| Duration::from_secs(seconds.into()));
+            Ok((Reply { status, body, is_out_of_date, retry_after }, is_encrypted))
         };
         // A querier that lost power resets its old connections once it is back, and one that
         // refuses a request before its body has come closes that connection. Reads and questions
@@ -467,6 +475,11 @@ impl Reply {
 /// more than a failure to connect.
 fn worth(outcome: &Result<Reply>) -> Option<(bool, bool)> {
     outcome.as_ref().ok().map(|reply| (reply.status < 300, reply.status != 503))
+}
+
+/// A little longer, so that clients which were refused together do not come back together.
+fn spread(pause: Duration) -> Duration {
+    pause.mul_f64(rand::random_range(1.0..1.2))
 }
 
 fn question_json(expression: &str, options: &AskOptions) -> Value {

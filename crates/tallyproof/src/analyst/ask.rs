@@ -243,7 +243,12 @@ pub fn refuse(error: &Error, as_json: bool) -> Result<ExitCode> {
 fn refusal(error: &Error) -> Reply {
     let (code, reason) = (RefusalCode::Unavailable, format!("{error:#}"));
     let refusal = json!({ "status": "refused", "code": code, "reason": reason });
-    Reply { status: 503, body: refusal.to_string().into(), is_out_of_date: false }
+    Reply {
+        status: 503,
+        body: refusal.to_string().into(),
+        is_out_of_date: false,
+        retry_after: None,
+    }
 }
 
 fn refusal_of_mistake(mistake: &QuestionError) -> Reply {
@@ -252,7 +257,12 @@ fn refusal_of_mistake(mistake: &QuestionError) -> Reply {
         "status": "refused", "code": RefusalCode::InvalidQuestion, "reason": reason,
         "line": line, "column": column,
     });
-    Reply { status: 400, body: refusal.to_string().into(), is_out_of_date: false }
+    Reply {
+        status: 400,
+        body: refusal.to_string().into(),
+        is_out_of_date: false,
+        retry_after: None,
+    }
 }
 
 /// Explains a refusal on stderr, with a caret under any mistake.
