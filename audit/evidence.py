@@ -265,7 +265,7 @@ def examine(evidence, registry):
         if not holds:
             broken.append(f"rule {number}")
 
-    rule(1, evidence["version"] == 5 and is_signed_by_fleet(evidence, b"tallyproof evidence v1", registry))
+    rule(1, evidence["version"] in (5, 6) and is_signed_by_fleet(evidence, b"tallyproof evidence v1", registry))
     rule(
         3,
         all(

@@ -1,13 +1,15 @@
-# A host with a gap in its list is in no other group's interval
+# A host with a gap in its list was in no other group's interval
 
-**State:** open
+**State:** fixed
 
 **Found by** a model testing the core.
 
-**How it showed.** Six hosts have `[a, b]`, and one of them knows only `[a`. The group `[a, b]` has the interval [5, 5]. `groups_exact` is false.
+**How it showed.** Six hosts have `[a, b]`, and one of them knows only `[a`. The group `[a, b]` had the interval [5, 5]. `groups_exact` was false.
 
-**Cause.** `Breakdown::of_grouping` adds the matches that failed to each upper end, and not those whose lists are open.
+**Cause.** `Breakdown::of_grouping` added the matches that failed to each upper end, and not those whose lists are open.
 
-**Fix.** Not made. The rule is part of evidence 5, from which verifiers work out saved answers, so it needs a version 6. Sending such hosts to the group that failed would need none, but would hide the items that they do know.
+**Fix.** It adds every match whose value is not known. The rule is part of the evidence, so such an answer has [version 6](../evidence-6.md), and saved ones come out as they did. A group whose text was never fetched is still taken for a whole value.
 
-**Test.** `a_list_with_a_gap_may_be_that_of_another_group`, which is expected to fail.
+**Test.** `a_list_with_a_gap_may_be_that_of_another_group`, and `version_6_verifies_only_by_its_own_rules`.
+
+**Cost.** Verifiers of 0.3.0 refuse such an answer.

@@ -281,7 +281,7 @@ class ForgeryTest(LabTest):
         stranger, first = len(self.registry.fields["agents"]), self.many["witnesses"][0]["agent"]
         too_large = zlib.compress(bytes(LARGEST_BITMAP + 1)).hex()
         for reason, alter in [
-            ("unknown version", lambda it: it.update(version=6)),
+            ("unknown version", lambda it: it.update(version=7)),
             ("unknown field", lambda it: it.update(overruled=True)),
             ("unknown field", lambda it: it["coverage"]["scope"].update(asleep=1)),
             ("malformed", lambda it: it.pop("hosts")),

@@ -31,6 +31,7 @@ class SavedEvidenceTest(unittest.TestCase):
             ("round-2", "census sampled suspect"),
             ("round-3", "none grouped"),
             ("round-4", "failing off"),
+            ("version-6", "old-agent gap"),
         ]:
             registry = Registry.read(load(f"{folder}/fleet"))
             for name in names.split():
@@ -42,6 +43,10 @@ class SavedEvidenceTest(unittest.TestCase):
                 evidence["count"] += 1
                 self.assertRaisesRegex(Rejected, "result is wrong", check_claims, evidence, registry)
                 self.assertRaisesRegex(Rejected, "no querier signed", verify, evidence, registry)
+
+    def test_only_version_6_lets_an_old_agent_sign_another_value_than_its_groups(self):
+        evidence, registry = load("version-6/old-agent"), Registry.read(load("version-6/fleet"))
+        self.assertRaisesRegex(Rejected, "value that it signed", check_claims, evidence | {"version": 5}, registry)
 
     def test_both_verifiers_agree_on_what_each_release_saved(self):
         versions = set()

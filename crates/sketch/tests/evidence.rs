@@ -358,8 +358,8 @@ fn an_unknown_extension_is_skipped_and_is_covered_by_the_signature() {
 
 #[test]
 fn a_later_version_is_refused_with_advice_whatever_its_fields() {
-    let rejection = check(&json!({"version": 6})).unwrap_err();
-    assert!(rejection.to_string().contains("version 6 needs a newer release"), "{rejection}");
+    let rejection = check(&json!({"version": 7})).unwrap_err();
+    assert!(rejection.to_string().contains("version 7 needs a newer release"), "{rejection}");
 }
 
 #[test]

@@ -10,6 +10,7 @@
 //! question that failed on 18, and one about a host that was off.
 //! Those in `round-5/` are from commit fd6e1ac4, on 24 hosts: groups with a packed hash, two long
 //! values that start alike, and a failure.
+//! Those in `version-6/` are from 0.3.1, on six hosts: groups with an agent of 0.3.0, and with a gap.
 //! Each `.answer.json` is what that release's `tallyproof verify --json` printed, but for the keys.
 
 use std::{fs, path::Path};
@@ -17,6 +18,8 @@ use std::{fs, path::Path};
 use serde_json::{Value, json};
 use tallyproof_registry::Registry;
 use tallyproof_sketch::{HostLists, HostState, Rejection, verify};
+
+const VERSION_6: [&str; 2] = ["version-6/old-agent", "version-6/gap"];
 
 /// `name` begins with its folder.
 fn read(name: &str) -> Vec<u8> {
@@ -43,11 +46,27 @@ fn old_evidence_gives_the_answer_that_it_gave_then() {
     let first = ["round-1/verified", "round-1/suspect", "round-1/proof"];
     let second = ["round-2/sampled", "round-2/census", "round-2/suspect"];
     let third = ["round-3/none", "round-3/grouped", "round-4/failing", "round-4/off"];
-    for name in first.into_iter().chain(second).chain(third).chain(["round-5/grouped"]) {
+    for name in
+        first.into_iter().chain(second).chain(third).chain(["round-5/grouped"]).chain(VERSION_6)
+    {
         let now = json!(verify(&read(name), &registry(name)).unwrap());
         for (field, then) in value(&format!("{name}.answer")).as_object().unwrap() {
             assert_eq!(&now[field], then, "{field} of {name}");
         }
+    }
+}
+
+#[test]
+fn version_6_verifies_only_by_its_own_rules() {
+    let [old_agent, gap] = VERSION_6;
+    let as_version_5 = rejection(old_agent, |it| it["version"] = json!(5));
+    assert_eq!(as_version_5, Rejection::WrongGroup("h0".into()));
+    let regrouped = rejection(old_agent, |it| it["groups"]["values"][0] = json!("n:7"));
+    assert!(matches!(regrouped, Rejection::WrongGroup(_)));
+    for name in [old_agent, gap] {
+        let answer = json!(verify(&read(name), &registry(name)).unwrap());
+        let shown = [&answer["status"], &answer["interval"], &answer["groups"][0]["interval"]];
+        assert_eq!(json!(shown), json!(["verified", [6, 6], [5, 6]]), "{name}");
     }
 }
 

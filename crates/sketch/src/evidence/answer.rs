@@ -36,7 +36,9 @@ impl Statement {
         let is_certain = u64::from(self.coverage.in_unheard_stores) >= self.coverage.scope.absent();
         let not_matched = match self.version {
             Version::V3 => fleet.heard.saturating_sub(matched),
-            Version::V4 | Version::V5 => fleet.heard.saturating_sub(matched).saturating_sub(failed),
+            Version::V4 | Version::V5 | Version::V6 => {
+                fleet.heard.saturating_sub(matched).saturating_sub(failed)
+            }
         };
         let mut answer = Answer {
             id: self.id,
@@ -150,7 +152,7 @@ impl Statement {
             [self.cutoff, self.complement_cutoff].map(|it| covered(members, &self.rank_key, it));
         let is_no = |verdict| match self.version {
             Version::V3 => verdict != Verdict::Match,
-            Version::V4 | Version::V5 => verdict == Verdict::NoMatch,
+            Version::V4 | Version::V5 | Version::V6 => verdict == Verdict::NoMatch,
         };
         let signed =
             [self.matches().count(), self.witnesses.iter().filter(|it| is_no(it.verdict)).count()];

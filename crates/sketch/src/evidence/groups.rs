@@ -31,6 +31,7 @@ impl Statement {
 
     /// Each match that signed must be in the group of the fingerprint that it signed. An unnamed
     /// group has no fingerprint here, so its witnesses must have one that no other group has.
+    /// From version 6, an agent that is too old may have signed any.
     pub(super) fn check_groups(&self) -> Result<(), Rejection> {
         let by_fingerprint = self.group_by.as_deref().filter(|_| self.version >= Version::V5);
         let is_shaped = self.groups.is_some() == by_fingerprint.is_some_and(Label::is_not_one)
@@ -43,8 +44,12 @@ impl Statement {
             (0..).zip(grouping.values.iter().map(|it| Some(it.fingerprint(&digest)))).collect();
         let mut taken: HashSet<_> = known.values().copied().collect();
         let signed: HashMap<AgentId, _> = self.matches().map(|it| (it.agent, it)).collect();
+        let too_old = grouping.values.binary_search(&HostValue::too_old()).ok();
+        let set_aside = too_old.filter(|_| self.version >= Version::V6).map(|it| it as u32);
         for (agent, group) in self.hosts.matched.iter().zip(grouping.of_matches) {
-            let Some(witness) = signed.get(&agent) else { continue };
+            let Some(witness) = signed.get(&agent).filter(|_| Some(group) != set_aside) else {
+                continue;
+            };
             let agrees = match known.insert(group, witness.fingerprint) {
                 Some(fingerprint) => fingerprint == witness.fingerprint,
                 None => taken.insert(witness.fingerprint),
@@ -63,7 +68,11 @@ impl Statement {
         let (hosts, group_by) = (&self.hosts, self.group_by.as_deref()?);
         let most_missing = tally.interval[1] - tally.count;
         if let Ok(Some(grouping)) = self.saved_grouping() {
-            return Some(Breakdown::of_grouping(&grouping, most_missing));
+            return Some(Breakdown::of_grouping(
+                &grouping,
+                most_missing,
+                self.version >= Version::V6,
+            ));
         }
         let unknown = hosts.unknown().filter(|&agent| !self.ruled_out.contains(agent));
         Breakdown::of_label(group_by, registry, hosts.matched.iter(), unknown, most_missing)

@@ -165,6 +165,7 @@ impl AnyEvidence {
 }
 
 impl Statement {
+    /// Unless its groups [need a later one](Version::for_groups).
     pub const VERSION: Version = Version::V5;
 
     /// Works out the answer, and signs the evidence for it. `members` are the agents that count

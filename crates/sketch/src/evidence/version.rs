@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::{Grouping, values::HostValue};
+
 /// `docs/old-evidence.md` says how versions 3 and 4 differ.
 ///
 /// A field that an earlier version lacks is left out of the JSON while it has its default, so evidence
@@ -12,6 +14,19 @@ pub enum Version {
     V3 = 3,
     V4 = 4,
     V5 = 5,
+    /// Version 5, with two more rules for groups. See [`Self::for_groups`].
+    V6 = 6,
+}
+
+impl Version {
+    /// The earliest that can hold these groups, so that older verifiers refuse no more than they must.
+    /// `has_overruled` is whether a host that is [too old](HostValue::too_old) sent a value.
+    pub fn for_groups(grouping: &Grouping, has_overruled: bool) -> Self {
+        match has_overruled || grouping.values.iter().any(HostValue::is_open_list) {
+            true => Self::V6,
+            false => Self::V5,
+        }
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -22,7 +37,7 @@ impl TryFrom<u64> for Version {
     type Error = UnknownVersion;
 
     fn try_from(number: u64) -> Result<Self, UnknownVersion> {
-        [Self::V3, Self::V4, Self::V5]
+        [Self::V3, Self::V4, Self::V5, Self::V6]
             .into_iter()
             .find(|&it| it as u64 == number)
             .ok_or(UnknownVersion(number))

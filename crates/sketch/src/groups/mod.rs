@@ -36,7 +36,7 @@ pub struct Group {
     /// How many matches have it. Before evidence version 5 it is an estimate, unless the answer has
     /// `groups_exact`.
     pub count: u64,
-    /// Allows that all the hosts which gave no verdict, or no value, are in this group.
+    /// Allows that all the hosts which gave no verdict, no value or a list with a gap, are in this group.
     pub interval: [u64; 2],
 }
 
@@ -114,11 +114,18 @@ pub(crate) struct Breakdown {
 }
 
 impl Breakdown {
-    /// Any group may lack all of the `most_missing` matches, and those that gave no value.
-    pub fn of_grouping(grouping: &Grouping, most_missing: u64) -> Self {
+    /// Any group may lack all of the `most_missing` matches, and those whose values are not known.
+    /// Before version 6, a list with a gap counted as known.
+    pub fn of_grouping(grouping: &Grouping, most_missing: u64, allows_for_gaps: bool) -> Self {
         let counts = grouping.counts();
-        let with = |value| grouping.values.binary_search(&value).map_or(0, |at| counts[at]);
-        let (failed, too_old) = (with(HostValue::failed()), with(HostValue::too_old()));
+        let too_old =
+            grouping.values.binary_search(&HostValue::too_old()).map_or(0, |at| counts[at]);
+        let unknown_in = |at: usize| match grouping.values.get(at) {
+            Some(it) if it.is_open_list() && !allows_for_gaps => 0,
+            Some(it) if !it.is_known() => counts[at],
+            _ => 0,
+        };
+        let unknown: u64 = (0..counts.len()).map(unknown_in).sum();
         let matches = grouping.of_matches.len() as u64;
         let interval = |count, may_gain: u64| [count, matches.min(count + may_gain) + most_missing];
         let largest = Paging { limit: Some(MAX_GROUPS), ..Paging::default() };
@@ -126,11 +133,10 @@ impl Breakdown {
         let count = matches - largest.iter().map(|it| it.0).sum::<u64>();
         let values = counts.len() - largest.len();
         let group = |(count, at)| {
-            let shown = grouping.shown(at);
-            let may_gain = failed + too_old - if shown.failed { count } else { 0 };
-            Group { shown, count, interval: interval(count, may_gain) }
+            let interval = interval(count, unknown - unknown_in(at as usize));
+            Group { shown: grouping.shown(at), count, interval }
         };
-        let others = OtherGroups { values, count, interval: interval(count, failed + too_old) };
+        let others = OtherGroups { values, count, interval: interval(count, unknown) };
         Self {
             groups: largest.into_iter().map(group).collect(),
             others: (values > 0).then_some(others),
@@ -220,16 +226,15 @@ mod tests {
     use super::*;
 
     #[test]
-    // Known bug (wrong answer): journal/bugs/r4-gap-is-in-no-other-group.md
-    #[should_panic(expected = "it is ruled out")]
     fn a_list_with_a_gap_may_be_that_of_another_group() {
         let values = [HostValue::from_json(r#"["a","b"]"#), HostValue::from_open_list(r#"["a""#)];
         let values = values.map(Option::unwrap).into();
         let grouping = Grouping { values, unnamed: 0, of_matches: vec![0, 0, 1] };
-        assert_eq!(
-            Breakdown::of_grouping(&grouping, 0).groups[0].interval,
-            [2, 3],
-            "it is ruled out"
-        );
+        let intervals = |allows_for_gaps| {
+            let groups = Breakdown::of_grouping(&grouping, 0, allows_for_gaps).groups;
+            Vec::from_iter(groups.iter().map(|it| it.interval))
+        };
+        assert_eq!(intervals(true), [[2, 3], [1, 1]]);
+        assert_eq!(intervals(false), [[2, 2], [1, 1]], "as it was when it was saved");
     }
 }

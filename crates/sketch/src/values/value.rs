@@ -126,6 +126,10 @@ impl HostValue {
         self.kind < Kind::OpenList
     }
 
+    pub fn is_open_list(&self) -> bool {
+        self.kind == Kind::OpenList
+    }
+
     fn of(canonical: &Literal) -> Self {
         match canonical {
             Literal::Single(Value::String(text)) => Self::string(text),

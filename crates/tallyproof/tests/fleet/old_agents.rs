@@ -72,8 +72,6 @@ fn an_agent_that_was_rolled_back_gets_no_leave_while_it_passes_for_the_later_rel
 }
 
 #[test]
-// Known bug (degraded): journal/bugs/r4-old-agent-leaves-groups-incomplete.md
-#[should_panic(expected = "one old agent spoils it")]
 fn one_old_agent_leaves_a_grouped_answer_verified() {
     let rig = Rig::start(3, 1, 4);
     let mut answer = Value::Null;
@@ -83,5 +81,5 @@ fn one_old_agent_leaves_a_grouped_answer_verified() {
         answer = rig.client.post("/v1/queries", &grouped).unwrap().json().unwrap();
         answer["groups"].as_array().is_some_and(|all| all.iter().any(|it| it["too_old"] == true))
     });
-    assert_eq!(answer["status"], "verified", "one old agent spoils it");
+    assert_eq!(json!([answer["status"], answer["interval"]]), json!(["verified", [4, 4]]));
 }

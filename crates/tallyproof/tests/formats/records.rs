@@ -10,7 +10,7 @@ use tallyproof_registry::{
 };
 use tallyproof_sketch::{
     AgentSet, AskOptions, Evidence, Extensions, GroupValue, LateRecord, Obstacle, Opening,
-    PerWitness, Query, Report, Statement, Verdict, Witness, values::HostValue,
+    PerWitness, Query, Report, Statement, Verdict, Version, Witness, values::HostValue,
 };
 
 use crate::examples::Examples;
@@ -20,8 +20,12 @@ use crate::{DIGEST, key};
 /// `old_evidence.rs` in `crates/sketch`, and the archives of releases, have evidence that verifies.
 #[test]
 fn evidence_changes_only_with_its_version() {
+    [Statement::VERSION, Version::V6].into_iter().for_each(check_evidence);
+}
+
+fn check_evidence(version: Version) {
     let examples = Examples::default()
-        .given(Statement::VERSION)
+        .given(version)
         .given(AgentSet::from_iter([3, 70].map(AgentId)))
         .given(None::<GroupValue>)
         .given(Extensions::default());
@@ -32,7 +36,7 @@ fn evidence_changes_only_with_its_version() {
     for (name, obstacle) in examples.of::<Obstacle>() {
         samples.json(format!("extensions: {name}"), &Extensions::new(Some(obstacle)));
     }
-    samples.assert_are_those_in(&format!("evidence-{}.txt", u64::from(Statement::VERSION)));
+    samples.assert_are_those_in(&format!("evidence-{}.txt", u64::from(version)));
 }
 
 /// Each has a version of its own, which is in the bytes that are signed, and in its sample's name.

@@ -11,7 +11,7 @@ from .registry import Registry
 from .signatures import signed, signed_text
 from .witnesses import check_witnesses, convicts, members_of
 
-VERSIONS = {None: version_1.result, 2: version_2.result} | dict.fromkeys((3, 4, 5), version_3.result)
+VERSIONS = {None: version_1.result, 2: version_2.result} | dict.fromkeys((3, 4, 5, 6), version_3.result)
 GAPS = {
     "unheard_count": "unheard",
     "switched_off": "switched off",

@@ -1,4 +1,4 @@
-"""The groups that evidence of version 5 saves, and whether its witnesses agree with them."""
+"""The groups that evidence saves from version 5, and whether its witnesses agree with them."""
 
 import base64
 from hashlib import sha256
@@ -26,8 +26,10 @@ def check_saved_groups(evidence: Json, matches: list[int]) -> None:
     values, group_of = unpack(evidence["groups"], matches)
     digest = query_digest(evidence)
     fingerprints = {group: fingerprint(value, digest) for group, value in enumerate(values)}
+    # From version 6, an agent that is too old may have signed any value.
+    set_aside = values.index("o:") if evidence["version"] >= 6 and "o:" in values else None
     for witness in evidence["witnesses"]:
-        if witness["verdict"] == "match":
+        if witness["verdict"] == "match" and group_of[witness["agent"]] != set_aside:
             saved = fingerprints.setdefault(group_of[witness["agent"]], witness["fingerprint"])
             require(
                 saved == witness["fingerprint"], f"the groups do not give {witness['host']!r} the value that it signed"

@@ -1,4 +1,4 @@
-"""Evidence of versions 3 to 5, which lists every host's state, and proves a sample of the matches and of the others."""
+"""Evidence of versions 3 to 6, which lists every host's state, and proves a sample of the matches and of the others."""
 
 import zlib
 from math import sqrt

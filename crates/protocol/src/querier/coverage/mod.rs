@@ -17,7 +17,7 @@ use tallyproof_registry::{AgentId, StoreId};
 use tallyproof_sketch::{
     AgentSet, Answer, AskOptions, Checked, Coverage, Cutoff, DirectPath, Evidence, Extensions,
     Fingerprint, Grouping, HostCounts, HostSets, MAX_LISTED_HOSTS, Members, Missed, Obstacle,
-    OpenedWitness, Opening, Proof, Query, Rank, Sketch, Statement, StoreMatches, Verdict,
+    OpenedWitness, Opening, Proof, Query, Rank, Sketch, Statement, StoreMatches, Verdict, Version,
     WaitedFor, values::HostValue,
 };
 
@@ -226,10 +226,11 @@ impl Collected {
                 let sent = receipts.fingerprint(agent, *slot);
                 sent.filter(|_| !self.overruled.contains(agent)).unwrap_or_default()
             };
-            Grouping::of_fingerprints(hosts.matched.iter().map(fingerprint), texts).to_saved()
+            Grouping::of_fingerprints(hosts.matched.iter().map(fingerprint), texts)
         });
+        let version = groups.as_ref().map(|it| Version::for_groups(it, !self.overruled.is_empty()));
         let mut statement = Statement {
-            version: Statement::VERSION,
+            version: version.unwrap_or(Statement::VERSION),
             id: query.answer_id(self.caller),
             expression: expression.clone(),
             group_by: self.asked.options.group_by.clone(),
@@ -247,7 +248,7 @@ impl Collected {
             complete: self.complete,
             coverage: self.coverage(&hosts, &scope, [&silent, &off]),
             hosts,
-            groups,
+            groups: groups.map(|it| it.to_saved()),
             rank_key: self.sampled.matches.key,
             cutoff: self.sampled.matches.cutoff(),
             complement_cutoff: self.sampled.complement.cutoff(),

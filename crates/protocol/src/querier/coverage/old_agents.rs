@@ -3,7 +3,7 @@
 use tallyproof_registry::AgentId;
 use tallyproof_sketch::{AgentSet, Doubt, Fingerprint, Verdict, Warning};
 
-use super::{Collected, Sampled};
+use super::Collected;
 
 const MAX_NAMED: usize = 10;
 
@@ -28,7 +28,8 @@ impl Collected {
         )))
     }
 
-    /// Their matches go into the group of agents that are too old, of which the answer warns.
+    /// Their matches go into the group of agents that are too old, of which the answer warns. Their
+    /// witnesses stay, since they prove those matches.
     pub fn take_no_value_from_old_agents(&mut self, too_old: &AgentSet) {
         let Some(named) = &self.asked.named else { return };
         // Zeros are the fingerprint of that group.
@@ -38,10 +39,6 @@ impl Collected {
                     != Fingerprint::default()
         };
         self.overruled = too_old.iter().filter(has_a_value).collect();
-        // What they signed is no longer their value.
-        let Sampled { matches, witnesses, not_awaited, .. } = &mut self.sampled;
-        witnesses.retain(|(witness, _)| !self.overruled.contains(witness.agent));
-        not_awaited.extend(matches.iter().filter(|&it| self.overruled.contains(it)));
     }
 
     fn some_names(&self, all: &[AgentId]) -> Option<String> {
