@@ -1,6 +1,6 @@
-# After a restore, a monitor fires by an earlier question
+# After a restore, a monitor fired by an earlier question
 
-**State:** open
+**State:** fixed
 
 **Found by** a model trying the fixes of restores.
 
@@ -9,8 +9,10 @@
 1. A monitor fired at the backup, recovered, and got an unrelated question. After the restore it fired for the old match, which was off. If its webhook had changed too, that was called, which 0.3.0 did not do.
 2. With the keepers paused for 15 s, a monitor was checked by the backup's question or threshold. The alarm was delivered once the later definition was back, and then `recovered`.
 
-**Cause,** from reading. `redefining::carry_over` goes by the backup's `firing_since`, although the keepsake shows no open alarm. And events are saved while definitions may be stale, since the gate only delays their calls.
+**Cause.** `redefining::carry_over` went by the backup's `firing_since`, although the keepsake showed no open alarm. And events were saved while definitions could be stale, since the gate only delayed their calls.
 
-**Fix.** Not made. When a keepsake replaces a definition, it could drop an alarm that the keepsake lacks, with its undelivered events.
+**Fix.** If a keepsake has another question or webhook and lacks the backup's alarm, that alarm is over, and `recovered` is sent again. Its matches are kept only if the question is related and they are too few to fire. And no monitor is checked until tokens work, which is when definitions are back. Deleting the stale events afterwards would have left them in the stream.
 
-**Test.** None yet.
+**Test.** `an_alarm_that_had_ended_is_not_raised_under_a_later_question` and `no_alarm_is_raised_by_the_backups_question_while_keepsakes_are_awaited`.
+
+**Cost.** A host that matches only while the restore waits for keepsakes is missed, as in the outage before it. No webhook was called in that time anyway.

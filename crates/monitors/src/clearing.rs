@@ -20,11 +20,12 @@ pub struct Clearing {
 }
 
 impl Clearing {
+    /// `has_left` says whether a host is out of the fleet, and cannot have matched when it went.
     pub fn after(
         cleared: &AgentSet,
         [excused, waived]: [&AgentSet; 2],
         matches: &AgentSet,
-        verdicts: &Verdicts,
+        (verdicts, has_left): (&Verdicts, impl Fn(AgentId) -> bool),
     ) -> Self {
         let (hosts, registry) = (&verdicts.statement.hosts, &*verdicts.registry);
         let mut rules_out = verdicts.ruling_out();
@@ -35,7 +36,7 @@ impl Clearing {
                 Some(verdict) => verdict == Verdict::NoMatch,
                 None => cleared.contains(agent),
             };
-            if has_said_no || verdicts.has_left(agent) || rules_out(agent) {
+            if has_said_no || has_left(agent) || rules_out(agent) {
                 now_cleared.push(agent);
             } else if waived.contains(agent) || (excused.contains(agent) && is_gone(hosts, agent)) {
                 now_excused += 1;

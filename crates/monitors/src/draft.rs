@@ -44,6 +44,7 @@ impl<'a> Draft<'a> {
 
     fn new(monitor: &'a Stored, check: Check, memory: Memory) -> Self {
         let mut state = monitor.state.clone();
+        state.redefined = None;
         if std::mem::take(&mut state.is_from_backup) {
             state.last_check = None;
         }

@@ -7,6 +7,7 @@ use jiff::Timestamp;
 use tallyproof_api::monitor::Check;
 use tallyproof_ledger::{Change, Ledger, Table};
 use tallyproof_membership::registry::Fleet;
+use tallyproof_registry::AgentId;
 use tallyproof_serving::refusal::Refusal;
 use tallyproof_sketch::{AgentSet, Answer, HostSets, Verdict};
 use tallyproof_tables::{self as tables, LAST_MATCHED};
@@ -90,6 +91,12 @@ impl Memory {
     /// A host may have come back and matched since a backup, whatever that says of it. The caller
     /// clears [`State::is_from_backup`] when it saves this.
     pub fn distrust_a_backup(&mut self, state: &State) {
+        if let Some(ended) = state.redefined.filter(|it| state.firing_since != Some(it.alarm)) {
+            self.end_alarm();
+            if !ended.keeps_matches {
+                (self.matches, self.ruled_out) = (Some(AgentSet::default()), None);
+            }
+        }
         if state.is_from_backup && state.firing_since.is_some() {
             (self.excused, self.cleared, self.waived) = (Some(AgentSet::default()), None, None);
         }
@@ -124,7 +131,16 @@ impl Memory {
         if let Some(excused) = excused.as_ref().filter(|_| !is_above) {
             let before = self.cleared.filter(|_| monitor.state.keeps_noes(&answer.lists));
             let before = undoubted(before.unwrap_or_default());
-            let clearing = Clearing::after(&before, [excused, &waived], &matches.all, &verdicts);
+            // Versions are Unix times, and a restore makes again the revocations that it had lost.
+            let may_have_left_as_a_match = |agent: AgentId| {
+                let until = verdicts.registry.agents[agent.index()].until.map(i64::from);
+                monitor.restored_s.is_some_and(|it| until >= Some(it))
+                    && heard_since_restore.as_ref().is_some_and(|it| !it.contains(agent))
+                    && present(agent, &verdicts, fleet) == agent
+            };
+            let has_left = |it| verdicts.has_left(it) && !may_have_left_as_a_match(it);
+            let clearing =
+                Clearing::after(&before, [excused, &waived], &matches.all, (&verdicts, has_left));
             turned_away.truncate(answer.unregistered as usize);
             check.awaited = Some((clearing.awaited.len() + turned_away.len()) as u64);
             check.excused = clearing.excused;
@@ -166,7 +182,6 @@ impl Memory {
 #[cfg(test)]
 mod tests {
     use rand::{RngExt, SeedableRng, rngs::StdRng};
-    use tallyproof_registry::AgentId;
 
     use super::*;
 

@@ -7,7 +7,7 @@ use tallyproof_ledger::{Change, Ledger, Revision};
 use tallyproof_serving::refusal::Refusal;
 use tallyproof_tables::{self as tables, OPEN_ALARMS};
 
-use super::state::State;
+use super::state::{Redefined, State};
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Began {
@@ -27,6 +27,22 @@ impl OpenAlarm {
         let row = ledger.get(OPEN_ALARMS, name)?;
         let began = row.as_ref().map(tables::decode).transpose()?;
         Ok(Self { began, revision: row.map(|it| it.revision) })
+    }
+
+    pub fn began_at(&self) -> Option<Timestamp> {
+        self.began.as_ref().map(|it| it.at)
+    }
+
+    /// Ends the backup's alarm, if the keepsake that had a later definition did not have that alarm.
+    pub fn end_if_outlived(&self, state: &mut State) {
+        let Some(Redefined { alarm, keeps_matches }) = state.redefined else { return };
+        if self.began_at() != Some(alarm) && state.firing_since == Some(alarm) {
+            (state.firing_since, state.clearing_since, state.owes_recovery) = (None, None, true);
+            (state.awaited_count, state.awaited_hosts) = (0, Vec::new());
+            if !keeps_matches {
+                (state.unconfirmed_count, state.unconfirmed_hosts) = (0, Vec::new());
+            }
+        }
     }
 
     /// Opens the alarm in a state that is no newer than the row. Which hosts matched is lost, so all are

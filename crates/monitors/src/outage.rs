@@ -220,6 +220,7 @@ mod tests {
             state: State { last_check: Some(check), ..State::default() },
             state_revision: None,
             open_alarm: Default::default(),
+            restored_s: None,
         }
     }
 

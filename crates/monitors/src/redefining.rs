@@ -4,10 +4,11 @@ use tallyproof_api::monitor::{DeliveryState, EventType};
 use tallyproof_ledger::{Change, Ledger, Row};
 use tallyproof_question::Question;
 use tallyproof_serving::refusal::Refusal;
+use tallyproof_sketch::AgentSet;
 use tallyproof_tables as tables;
 
 use super::rewording::are_unrelated;
-use super::state::Told;
+use super::state::{Redefined, Told};
 use super::stored::{CHECKS, CLEARED, Definition, MATCHES, RULED_OUT, STATES, Stored, rows_of};
 
 /// For the change that puts a keepsake's definition in the place of the backup's.
@@ -17,8 +18,22 @@ pub fn in_a_restore(
     backups: &Row,
     later: &[u8],
 ) -> Result<Change, Refusal> {
-    let later = tables::decode(&Row { value: later.to_vec().into(), ..backups.clone() })?;
-    carry_over(ledger, change, &Stored::new(ledger, backups)?, &later)
+    let later: Definition =
+        tables::decode(&Row { value: later.to_vec().into(), ..backups.clone() })?;
+    let mut old = Stored::new(ledger, backups)?;
+    let alarm = old.state.firing_since.filter(|&it| old.open_alarm.began_at() == Some(it));
+    if let Some(alarm) = alarm.filter(|_| old.state.is_from_backup) {
+        let matches = tables::get::<AgentSet>(ledger, MATCHES, &backups.key)?.unwrap_or_default();
+        let keeps_matches =
+            matches.len() <= later.above.into() && !is_unrelated(&old.definition, &later);
+        old.state.redefined = Some(Redefined { alarm, keeps_matches });
+    }
+    carry_over(ledger, change, &old, &later)
+}
+
+fn is_unrelated(old: &Definition, new: &Definition) -> bool {
+    let questions = [old, new].map(|it| Question::compile(&it.expression));
+    matches!(questions, [Ok(before), Ok(after)] if are_unrelated(&before, &after))
 }
 
 /// Makes `change` bring the monitor's other rows into line with `new`.
@@ -44,11 +59,7 @@ pub(super) fn carry_over(
         let checks = ledger.scan(CHECKS, rows_of(name))?;
         change = checks.iter().fold(change, |all, it| all.delete(CHECKS, &it.key));
         change = change.delete(CLEARED, name);
-        if state.firing_since.is_none()
-            && let [Ok(before), Ok(after)] =
-                [&old.definition, new].map(|it| Question::compile(&it.expression))
-            && are_unrelated(&before, &after)
-        {
+        if state.firing_since.is_none() && is_unrelated(&old.definition, new) {
             change = change.delete(MATCHES, name).delete(RULED_OUT, name);
             (state.unconfirmed_count, state.unconfirmed_hosts) = (0, Vec::new());
         }

@@ -16,6 +16,7 @@ use tallyproof_asking::standing::Standing;
 use tallyproof_asking::sweeper::Counted;
 use tallyproof_ledger::{Changed, Ledger};
 use tallyproof_membership::registry::Fleet;
+use tallyproof_membership::restore::gate::Gate;
 use tallyproof_overlay::Asker;
 use tallyproof_protocol::{Prompt, Querier};
 use tallyproof_serving::blocking::run_blocking;
@@ -143,9 +144,13 @@ impl Schedule {
         }
     }
 
-    /// None unless this querier is the sweeper, and has caught up.
+    /// None unless this querier is the sweeper, and has caught up. Nor while a restored ledger may have
+    /// definitions that have since been replaced, when no webhook is called and no token works.
     async fn monitors(&self) -> Vec<Stored> {
-        match self.standing.overlay.role.is_mine() && self.fleet.caught_up().await.is_ok() {
+        match self.standing.overlay.role.is_mine()
+            && self.fleet.caught_up().await.is_ok()
+            && Gate::read(&self.ledger).is_ok_and(|it| it.trusts_tokens())
+        {
             true => {
                 let ledger = self.ledger.clone();
                 run_blocking(move || read_all(&ledger).unwrap_or_default()).await
@@ -448,6 +453,7 @@ mod tests {
             state: Default::default(),
             state_revision: Some(checked),
             open_alarm: Default::default(),
+            restored_s: None,
         }
     }
 

@@ -91,12 +91,26 @@ pub struct State {
     /// Whether it has had no check since a restore. Its last check, no's and excuses then count for nothing.
     #[serde(rename = "has_stale_excuses")]
     pub is_from_backup: bool,
+    /// Until its next check, if a restore has replaced the definition under the backup's alarm.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub redefined: Option<Redefined>,
+    /// Whether that alarm had ended. Its `recovered` may have been lost, so it is sent again.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub owes_recovery: bool,
     /// The number of the last `suspect`, `stopped` or `resumed` event.
     #[serde(rename = "last_trouble")]
     pub last_health_event: Option<u64>,
     /// Whether it is due at once, as when a person has excused hosts, or an outage has ended.
     #[serde(rename = "has_new_waivers")]
     pub is_check_wanted: bool,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Redefined {
+    /// When the backup's alarm began.
+    pub alarm: Timestamp,
+    /// Whether its matches still count if it has ended: they are few enough, and of a related question.
+    pub keeps_matches: bool,
 }
 
 impl State {
@@ -202,12 +216,15 @@ impl State {
         let is_open = self.firing_since.is_some();
         let is_known = is_open && has_told && self.clearing_since.is_none();
         let mut events = Vec::new();
+        self.owes_recovery &= !is_open;
         if size >= fires_at && !is_known {
             self.firing_since.get_or_insert(check.at);
             (self.clearing_since, self.least_size) = (None, size);
             return vec![self.call(EventType::Firing)];
         } else if !is_open {
-            return events;
+            let is_told = self.owes_recovery && check.health() == Health::Verified;
+            self.owes_recovery &= !is_told;
+            return Vec::from_iter(is_told.then_some(EventType::Recovered));
         } else if size >= SPREAD * self.least_size.max(fires_at) {
             self.least_size = size;
             events.push(self.call(EventType::Spread));

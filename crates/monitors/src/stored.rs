@@ -66,6 +66,8 @@ pub struct Stored {
     pub state: State,
     pub state_revision: Option<Revision>,
     pub open_alarm: OpenAlarm,
+    /// The Unix time of the first restore that its open alarm has been through.
+    pub restored_s: Option<i64>,
 }
 
 /// Syncs with the leader before reporting that the monitor does not exist.
@@ -83,6 +85,12 @@ pub fn read(ledger: &Ledger, name: &str) -> Result<Option<Stored>, Refusal> {
 
 pub fn read_all(ledger: &Ledger) -> Result<Vec<Stored>, Refusal> {
     ledger.scan(DEFINITIONS, Scan::default())?.iter().map(|row| Stored::new(ledger, row)).collect()
+}
+
+fn first_restore(ledger: &Ledger, since: Timestamp) -> Result<Option<i64>, Refusal> {
+    let rows = ledger.scan(tables::RESTORES, Scan::default())?;
+    // Earlier releases' rows are empty.
+    Ok(rows.iter().flat_map(tables::decode::<i64>).filter(|&it| it >= since.as_second()).min())
 }
 
 /// Keys that sort by monitor, and then by number. No name holds a slash.
@@ -185,8 +193,11 @@ impl Stored {
         }
         let (revision, definition): (_, Definition) =
             (definition.revision, tables::decode(definition)?);
+        open_alarm.end_if_outlived(&mut state);
         open_alarm.reopen(&definition.id, &mut state, state_revision);
-        Ok(Self { definition, revision, state, state_revision, open_alarm })
+        let restored_s =
+            state.firing_since.map(|it| first_restore(ledger, it)).transpose()?.flatten();
+        Ok(Self { definition, revision, state, state_revision, open_alarm, restored_s })
     }
 
     pub fn expected_by(&self, change: Change) -> Change {

@@ -52,6 +52,7 @@ mod report;
 mod restore;
 mod restored_access;
 mod restored_choices;
+mod restored_monitors;
 mod restored_runs;
 mod revocation;
 mod rig;
