@@ -1,6 +1,6 @@
 // Reads the `explanation` that a querier adds to an answer. The words are in crates/api/src/explain.
 
-import { number } from "./format.js";
+import { number, percent } from "./format.js";
 import sentences from "./sentences.js";
 
 export const OFFENCES = sentences.offences;
@@ -33,8 +33,9 @@ export function split(answer) {
   };
 }
 
-export const switchedOffShare = ({ switched_off = 0, registered }) =>
-  switched_off / Math.max(1, registered);
+/** As a percentage of the fleet. An answer that did not ask all of it does not know that. */
+export const switchedOffShare = ({ switched_off = 0, not_asked = 0, registered }) =>
+  not_asked ? "" : percent(switched_off / Math.max(1, registered));
 
 /** The count in a table, where there is no room for words. */
 export const count = (answer) => answer.explanation.figure;

@@ -182,10 +182,10 @@ fn matches_that_are_learned_before_the_saved_ones_are_taken_in_are_kept() {
 }
 
 #[test]
-// Known bug (misleading): journal/bugs/r3-console-07-matches-of-another-question.md
-#[should_panic(expected = "they matched another question")]
 fn silent_matches_of_another_question_are_not_said_to_probably_match() {
     let answer = hiding(6, 6, 0).ask("n == -7");
     let reason = answer.reason.unwrap_or_default();
-    assert!(!reason.contains("probably match"), "they matched another question: {reason}");
+    assert!(reason.starts_with("6 hosts that may match"), "{reason}");
+    let reason = hiding(6, 6, 0).ask("n == 5000").reason.unwrap_or_default();
+    assert!(reason.starts_with("6 hosts that probably match"), "{reason}");
 }

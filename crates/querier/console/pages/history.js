@@ -124,7 +124,7 @@ function row(answer, all) {
     h("td", answer.warnings?.length ? warned(answer) : statusBadge(answer)),
     h("td.figure", h("strong", count(answer))),
     share(answer.silent_share),
-    h("td.figure.quiet", percent(switchedOffShare(answer))),
+    h("td.figure.quiet", switchedOffShare(answer)),
     share(answer.error_share),
     h("td", bar(answer)),
   );

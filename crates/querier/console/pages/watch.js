@@ -155,7 +155,7 @@ function row(point) {
       `td.figure.${point.silent_share ? "notable" : "quiet"}`,
       point.id && percent(point.silent_share),
     ),
-    h("td.figure.quiet", point.id && percent(explain.switchedOffShare(point))),
+    h("td.figure.quiet", point.id && explain.switchedOffShare(point)),
     h(
       "td.wide.quiet",
       point.saved === false && "Not saved. ",

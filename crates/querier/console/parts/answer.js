@@ -99,8 +99,9 @@ export function bar(answer) {
 
 function breakdown(answer) {
   const { matched, notMatched, failed, unheard, switchedOff, dormant } = explain.split(answer);
-  const hasReceipts = explain.hasReceipts(answer);
-  const share = (hosts) => `${percent(hosts / Math.max(1, answer.registered))} of the fleet`;
+  const [hasReceipts, notAsked] = [explain.hasReceipts(answer), answer.not_asked ?? 0];
+  const [asked, whole] = [answer.registered - notAsked, notAsked ? "those asked" : "the fleet"];
+  const share = (hosts) => `${percent(hosts / Math.max(1, asked))} of ${whole}`;
   const estimate = (hosts) => (hosts ? `≈ ${roughly(hosts)}` : "None seen");
   const tile = (kind, label, hosts, remark = share(hosts), old = estimate(hosts)) =>
     h(
@@ -112,7 +113,7 @@ function breakdown(answer) {
     );
   const answered = [
     tile("matched", "Matched", matched, certainty(answer), explain.count(answer)),
-    tile("notMatched", "Did not match", notMatched),
+    tile("notMatched", "Did not match", notMatched - notAsked),
   ];
   const kinds = explain.unheardKinds(answer).map((kind) => h("div", kind));
   const unknown = [
@@ -121,6 +122,7 @@ function breakdown(answer) {
     hasReceipts && tile("switchedOff", "Switched off", switchedOff),
     dormant > 0 && tile("dormant", "Dormant", dormant),
   ];
+  const ruledOut = tile("notAsked", "Ruled out", notAsked, "by their labels, whether on or off");
   const group = (title, tiles) => h("section", h("h3", title), h("dl", tiles));
   return [
     bar(answer),
@@ -128,6 +130,7 @@ function breakdown(answer) {
       "div.tiles",
       group("Hosts that told us", answered),
       group("Hosts that could be either", unknown),
+      notAsked > 0 && group("Hosts that were not asked", ruledOut),
     ),
   ];
 }

@@ -3,6 +3,8 @@
 use super::{Obstacle, Statement};
 use crate::{Alarm, HostCounts};
 
+const LOOK: &str = "look at the first unheard hosts directly";
+
 impl Statement {
     pub(super) fn reason(&self, alarm: Alarm, effect: &str) -> String {
         let (cut_off, stores) = (self.hosts.cut_off.len(), self.unheard_stores.len());
@@ -23,6 +25,14 @@ impl Statement {
         };
         if let Some(obstacle) = obstacle.filter(|_| is_about_loss) {
             return format!("{alarm}, so {effect}; {}", obstacle.advice());
+        }
+        if let Alarm::Hidden { hosts } = alarm
+            && self.silent_matches.iter().any(|it| !self.hidden_matches.contains(it))
+        {
+            // It may be another question that they matched.
+            return format!(
+                "{hosts} hosts that may match have gone silent together, so {effect}; {LOOK}"
+            );
         }
         let (detail, step) = match alarm {
             Alarm::Silent { .. } | Alarm::SilentInScope { .. } if are_away => (
@@ -57,7 +67,7 @@ impl Statement {
                 String::new(),
                 "treat them as matches, and if it happens again run `tallyproof store move`",
             ),
-            Alarm::Hidden { .. } => (String::new(), "look at the first unheard hosts directly"),
+            Alarm::Hidden { .. } => (String::new(), LOOK),
         };
         format!("{alarm}{detail}, so {effect}; {step}")
     }

@@ -39,6 +39,21 @@ test("a count is a floor if the question failed anywhere, and each download is w
   assert.deepEqual([few[0], few.length], [many[0], 1 + 3]);
 });
 
+test("an answer about one host does not speak for the hosts that were not asked", async (t) => {
+  const page = await signedIn(t, browser, lab, "ask");
+  const tile = (part) => page.locator(`.tile[data-part=${part}]`);
+  const figure = async (part) => (await tile(part).locator(".figure").allTextContents()).join();
+  // A host is looked up only soon after a sweep of them all.
+  for (let tries = 0; tries < 20 && (await figure("notAsked")) !== "6,999"; tries++) {
+    await ask(page, "n < 0");
+    await ask(page, 'host == "till-7" && n == 7');
+  }
+  const figures = await Promise.all(["matched", "notMatched", "notAsked"].map(figure));
+  assert.deepEqual(figures, ["1", "0", "6,999"]);
+  assert.match(await tile("switchedOff").textContent(), /of those asked/);
+  await photograph(page, "lookup");
+});
+
 test("the evidence and the registry from the console are enough to verify", async (t) => {
   const page = await signedIn(t, browser, lab, "ask");
   await ask(page, 'patch == "7.2"');
