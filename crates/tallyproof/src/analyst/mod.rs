@@ -22,6 +22,7 @@ mod trust;
 mod values;
 mod verify;
 mod watch;
+mod webhook;
 mod why;
 
 use std::process::ExitCode;

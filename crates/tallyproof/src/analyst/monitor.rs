@@ -1,11 +1,9 @@
 //! `monitor`: questions that the queriers keep asking after the terminal has closed.
 
-use std::collections::BTreeMap;
-use std::fs;
 use std::path::PathBuf;
 
 use anstyle::Style;
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::{Args, Subcommand};
 use jiff::Timestamp;
 use serde_json::{Value, json};
@@ -13,7 +11,7 @@ use tallyproof_api::client::Client;
 use tallyproof_api::explain::{self, Tone};
 use tallyproof_api::figures::number;
 use tallyproof_api::monitor::{
-    self, Delivery, DeliveryState, Excuse, Format, Health, MonitorHistory, Monitors, NewMonitor,
+    self, Delivery, DeliveryState, Excuse, Health, MonitorHistory, Monitors, NewMonitor,
 };
 use tallyproof_daemon::cli::Connection;
 
@@ -21,6 +19,7 @@ use super::terminal::{
     BOLD, DIM, GREEN, PLAIN, RED, YELLOW, harmless, heading, local_time, paint, print, print_json,
     table, wrap,
 };
+use super::webhook::WebhookOptions;
 use super::{display, known_matches};
 use crate::arguments::{escaped, seconds};
 
@@ -58,22 +57,11 @@ enum Action {
         /// Fire when more hosts than this match
         #[arg(long, value_name = "N", default_value_t = 0)]
         above: u32,
-        /// The URL to POST the monitor's events to. Needs the admin role
-        #[arg(long, value_name = "URL")]
-        webhook: Option<String>,
-        /// The format of the webhook's request body
-        #[arg(long, requires = "webhook", default_value = "json")]
-        format: Format,
+        #[command(flatten)]
+        calls: WebhookOptions,
         /// Also send the webhook the monitor's state this often, so that silence shows an outage
         #[arg(long, requires = "webhook", value_name = "TIME", value_parser = seconds)]
         heartbeat: Option<u32>,
-        /// Sign the calls with this whsec_ secret [default: the current secret, or a new one]
-        #[arg(long, env = "TALLYPROOF_WEBHOOK_SECRET", hide_env_values = true)]
-        secret: Option<String>,
-        /// Add this header to the calls, or those in @FILE, one a line. '' removes them all
-        /// [default: the current ones, unless the webhook's server changes]
-        #[arg(long, short = 'H', requires = "webhook", value_name = "NAME: VALUE")]
-        header: Vec<String>,
         /// The token or person:NAME who may change it. Needs the admin role [default: you]
         #[arg(long, value_name = "NAME")]
         owner: Option<String>,
@@ -118,29 +106,17 @@ impl Monitor {
     pub fn run(self) -> Result<()> {
         let client = self.connection.client()?;
         match self.action {
-            Action::Set {
-                name,
-                expression,
-                every,
-                since,
-                above,
-                webhook,
-                format,
-                heartbeat,
-                secret,
-                header,
-                owner,
-            } => {
+            Action::Set { name, expression, every, since, above, calls, heartbeat, owner } => {
                 let new = NewMonitor {
                     expression,
                     every_s: every,
                     since_s: since,
                     above,
-                    webhook,
-                    format,
+                    headers: calls.headers()?,
+                    webhook: calls.webhook,
+                    format: calls.format,
                     heartbeat_s: heartbeat,
-                    secret,
-                    headers: (!header.is_empty()).then(|| headers(&header)).transpose()?,
+                    secret: calls.secret,
                     owner,
                     if_revision: None,
                 };
@@ -190,23 +166,6 @@ impl Monitor {
         }
         Ok(())
     }
-}
-
-pub(super) fn headers(arguments: &[String]) -> Result<BTreeMap<String, String>> {
-    let mut headers = BTreeMap::new();
-    for argument in arguments {
-        let text = match argument.strip_prefix('@') {
-            Some(path) => {
-                fs::read_to_string(path).with_context(|| format!("cannot read {path}"))?
-            }
-            None => argument.clone(),
-        };
-        for line in text.lines().filter(|line| !line.trim().is_empty()) {
-            let (name, value) = line.split_once(':').context("write a header as `NAME: VALUE`")?;
-            headers.insert(name.trim().into(), value.trim().into());
-        }
-    }
-    Ok(headers)
 }
 
 fn extra_headers(monitor: &monitor::Monitor) -> Option<String> {

@@ -11,13 +11,14 @@ use clap::{Args, Subcommand, ValueEnum};
 use serde_json::json;
 use tallyproof_api::client::{Client, Reply};
 use tallyproof_api::hunts::{self, HuntHosts, HuntedState, NewHunt, Pending};
-use tallyproof_api::monitor::{Excuse, Format};
+use tallyproof_api::monitor::Excuse;
 use tallyproof_daemon::cli::Connection;
 use tallyproof_hunts::ALL_FACTS;
 use tallyproof_question::Question;
 
 pub use self::stack::{HostFacts, Stack};
 use super::terminal::{harmless, print, print_json};
+use super::webhook::WebhookOptions;
 use crate::arguments::{escaped, seconds};
 
 /// Keep a question open until every host has answered it
@@ -97,18 +98,8 @@ struct Start {
     /// lists the work that is left. That is then 10m, unless it is given
     #[arg(long)]
     until_no: bool,
-    /// The URL to POST each new match to. Needs the admin role
-    #[arg(long, value_name = "URL")]
-    webhook: Option<String>,
-    /// The format of the webhook's request body
-    #[arg(long, requires = "webhook", default_value = "json")]
-    format: Format,
-    /// Sign the calls with this whsec_ secret [default: a new one]
-    #[arg(long, env = "TALLYPROOF_WEBHOOK_SECRET", hide_env_values = true)]
-    secret: Option<String>,
-    /// Add this header to the calls, or those in @FILE, one a line
-    #[arg(long, short = 'H', requires = "webhook", value_name = "NAME: VALUE")]
-    header: Vec<String>,
+    #[command(flatten)]
+    calls: WebhookOptions,
 }
 
 /// Show who has matched, who is pending and why, and the values
@@ -189,10 +180,10 @@ impl Start {
             wait_for: <_>::default(),
             settle_s: self.settle,
             until_no: self.until_no,
-            secret: self.secret.filter(|_| self.webhook.is_some()),
-            webhook: self.webhook,
-            format: self.format,
-            headers: super::monitor::headers(&self.header)?,
+            headers: self.calls.headers()?.unwrap_or_default(),
+            secret: self.calls.secret.filter(|_| self.calls.webhook.is_some()),
+            webhook: self.calls.webhook,
+            format: self.calls.format,
         };
         let reply = start(client, &self.name, &new)?;
         if json {
