@@ -145,7 +145,8 @@ pub struct Hunt {
     pub unsure: u64,
     /// How many hosts matched, and have since said no.
     pub cleared: u64,
-    /// How many rows it has: the matches, with those that have since said no or been excused.
+    /// How many rows it has: the matches, with those that have since said no or been excused. A host that
+    /// was cleared, and matches a later version of a list, has another row.
     pub ever_matched: u64,
     /// How many machines had called that the registry lacked. They are not asked, and may match.
     pub unregistered: u64,
@@ -153,6 +154,9 @@ pub struct Hunt {
     pub signed: u64,
     /// Every no is from these versions.
     pub lists: Vec<ListVersion>,
+    /// What hosts are asked, if `where` is about all of an advisory's lists, and that has gained a kind of entry.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub asks: Option<String>,
     /// The counts at up to 200 moments, oldest first.
     pub progress: Vec<HuntMoment>,
     /// The counts at the end of each day in UTC, or at their latest. `at` is when the day began.

@@ -11,7 +11,7 @@ use tallyproof_serving::refusal::Refusal;
 use tallyproof_tables::{self as tables, HUNT_CALLS_END};
 
 #[derive(Serialize, Deserialize)]
-enum End {
+pub enum End {
     /// In Unix seconds. Matches that were saved until then are still owed.
     StoppedAt(i64),
     Removed,

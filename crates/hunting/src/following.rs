@@ -1,45 +1,59 @@
-//! What changes a hunt with `until_no`, other than answers: the fleet, its lists, and excuses.
+//! What changes a hunt with `until_no`, other than answers: the fleet, its lists and indicators, and excuses.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tallyproof_api::monitor::Excuse;
 use tallyproof_api::token::Token;
-use tallyproof_hunts::{Batch, Followed, Hosts, Results, Terms};
-use tallyproof_ledger::{Change, Changed, Ledger};
+use tallyproof_hunts::{Batch, Followed, Hosts, Results};
+use tallyproof_ledger::{Change, Changed, Revision};
 use tallyproof_overlay::Overlay;
-use tallyproof_published::lists;
 use tallyproof_registry::{AgentId, Registry};
 use tallyproof_serving::blocking::run_blocking;
 use tallyproof_serving::callers;
 use tallyproof_serving::deadlines::ledger_deadline;
-use tallyproof_serving::refusal::{Ground, Refusal};
-use tallyproof_sketch::ListVersion;
+use tallyproof_serving::refusal::Refusal;
 use tallyproof_tables::{self as tables, once};
 
 use super::batches::with_batch;
+use super::revising::Wanted;
 use super::shelf::{Loaded, Shelf};
 use super::start::{check_owner, scope};
 use super::stored::{Definition, now_s};
 
 const MAX_EXCUSED_NAMES: usize = 1000;
 
-/// Brings a hunt up to date with the registry and the lists. `seen` is the registry's version that it
-/// was last up to date with. Returns the version that it is up to date with, if it needed no change.
+/// What a hunt is up to date with.
+#[derive(Clone, Copy)]
+pub struct Seen {
+    version: u32,
+    /// Of the lists' and the indicators' tables.
+    revisions: [Revision; 2],
+    /// See [`Wanted::is_outgrown`].
+    pub is_outgrown: bool,
+}
+
+/// Brings a hunt up to date with the registry, the lists and the indicators. `seen` is what this last
+/// returned. That is `None` unless the hunt needed no change.
 pub async fn follow(
     (shelf, overlay): (&Arc<Shelf>, &Overlay),
     (definition, hunt): (&Definition, &Arc<Loaded>),
-    seen: Option<u32>,
-) -> Result<Option<u32>, Refusal> {
+    seen: Option<Seen>,
+) -> Result<Option<Seen>, Refusal> {
     let (ledger, registry) = (&shelf.ledger, shelf.fleet.current().await);
-    let revised = revised(ledger, definition.lists())?;
-    if revised.is_none() && seen == Some(registry.version) {
+    let revisions = [tables::LISTS, tables::INDICATORS].map(|it| *ledger.watch(it).borrow());
+    let seen = seen.filter(|it| it.version == registry.version);
+    if seen.is_some_and(|it| it.revisions == revisions) {
         return Ok(seen);
     }
+    let wanted = Wanted::by(ledger, definition)?;
+    let now = Seen { version: registry.version, revisions, is_outgrown: wanted.is_outgrown };
+    if seen.is_some() && !wanted.is_news() {
+        return Ok(Some(now));
+    }
     // A scope has only the hosts that are in force.
-    let version = shelf.fleet.in_force().filter(|&it| it == registry.version);
-    let lists = revised.clone().unwrap_or_else(|| definition.lists().into());
-    let terms = Terms { lists, ..definition.terms.clone() };
+    let now = (shelf.fleet.in_force() == Some(registry.version)).then_some(now);
+    let terms = wanted.asks.of(&definition.terms);
     let scope = scope((ledger, overlay), &terms, "querier:hunts").await?;
     let (shelf, definition, hunt) = (Arc::clone(shelf), definition.clone(), Arc::clone(hunt));
     let change = run_blocking(move || {
@@ -58,47 +72,18 @@ pub async fn follow(
         // A match that is moved out of the scope would say no by its labels alone, so it stays as it is.
         successors.retain(|(old, new)| enrolled.contains(new.0) || !ever_matched.contains(old.0));
         let joined = enrolled - hosts - Hosts::from_iter(successors.iter().map(|it| it.1.0));
-        let followed = Followed { joined, successors, lists: revised, ..Followed::default() };
+        let revised = wanted.is_news().then(|| wanted.asks.clone());
+        let followed = Followed { joined, successors, revised, ..Followed::default() };
         if followed == Followed::default() {
             return Ok(None);
         }
-        let change = match &followed.lists {
-            Some(lists) => revise(&shelf.ledger, &definition, lists)?,
-            None => Change::new(),
-        };
+        let change = if wanted.is_news() { wanted.change(&shelf.ledger)? } else { Change::new() };
         let row = tables::pack(&Batch { followed, ..batch });
         with_batch(&shelf.ledger, change, (&definition, number), row).map(Some)
     });
-    let Some(change) = change.await? else { return Ok(version) };
+    let Some(change) = change.await? else { return Ok(now) };
     ledger.change(change, ledger_deadline()).await?;
     Ok(None)
-}
-
-/// The newest versions of these lists, if any has other entries. One that is withdrawn stays as it was.
-fn revised(ledger: &Ledger, held: &[ListVersion]) -> Result<Option<Vec<ListVersion>>, Refusal> {
-    let newest = |held: &ListVersion| match lists::named(ledger, &held.name) {
-        Ok(it) if it.digest != held.digest => {
-            Ok(ListVersion { name: it.name, version: it.version, digest: it.digest })
-        }
-        Err(refusal) if !matches!(refusal.ground, Ground::NotFound) => Err(refusal),
-        _ => Ok(held.clone()),
-    };
-    Ok(Some(held.iter().map(newest).collect::<Result<Vec<_>, _>>()?).filter(|it| it != held))
-}
-
-/// Has hosts keep the `new` versions for the hunt, in place of those that they replace.
-fn revise(ledger: &Ledger, hunt: &Definition, new: &[ListVersion]) -> Result<Change, Refusal> {
-    let only_in = |some: &[ListVersion], others: &[ListVersion]| {
-        Vec::from_iter(
-            some.iter().filter(|it| others.iter().all(|other| other.digest != it.digest)).cloned(),
-        )
-    };
-    let (id, old) = (hunt.id().to_string(), hunt.lists());
-    let change = lists::release(ledger, Change::new(), &id, &only_in(old, new))?;
-    let change = lists::hold(ledger, change, &id, &only_in(new, old))?;
-    // Not `write`, by which a restore would take the hunt for lost.
-    let row = tables::encode(&Definition { revised_lists: Some(new.into()), ..hunt.clone() });
-    Ok(change.put(tables::HUNTS, &hunt.name, row))
 }
 
 /// Counts these matches as failed, so that the hunt can close without their no. One that answers

@@ -29,7 +29,7 @@ use tokio::time::sleep;
 
 use super::asking::{Asking, Work};
 use super::batches::after_batches;
-use super::following::follow;
+use super::following::{Seen, follow};
 use super::report::FleetNow;
 use super::shelf::{Loaded, Shelf};
 use super::stored::{self, Definition, now_s};
@@ -74,8 +74,8 @@ struct Reign {
     summoned: Option<(Instant, Hosts)>,
     /// The sweep of the last summons.
     summons: Option<JoinHandle<Result<(), Refusal>>>,
-    /// For each hunt that follows the fleet, the registry's version that it is up to date with.
-    followed: HashMap<HuntId, u32>,
+    /// For each hunt that follows the fleet, what it is up to date with.
+    followed: HashMap<HuntId, Seen>,
     expired_at: Option<Instant>,
     /// Those that call each hunt's webhook.
     tasks: Supervisor,
@@ -143,7 +143,13 @@ impl Lead {
         for (definition, hunt) in open {
             let (shelf, own) = (Arc::clone(&self.shelf), Arc::clone(&hunt));
             let doubted = Arc::clone(doubted.get_or_insert_with(|| Arc::new(self.shelf.doubted())));
-            run_blocking(move || shelf.change(&own, |it| it.doubt(&doubted))).await;
+            let take_back = move || {
+                shelf.change(&own, |it| {
+                    it.doubt(&doubted);
+                    it.believe_only(own.needed(it).0);
+                })
+            };
+            run_blocking(take_back).await;
             let reviewed = self.close_if_done(reign, definition.clone(), &hunt).await;
             self.shelf.or_complain(&definition.name, "cannot review a hunt", reviewed);
         }
@@ -161,10 +167,10 @@ impl Lead {
         if definition.patience.until_no && !is_overdue {
             let seen = reign.followed.remove(&hunt.id);
             let followed = follow((&self.shelf, &self.overlay), (&definition, hunt), seen).await?;
-            let Some(version) = followed else { return Ok(()) };
-            reign.followed.insert(hunt.id, version);
+            let Some(seen) = followed else { return Ok(()) };
+            reign.followed.insert(hunt.id, seen);
             let outsiders = self.shelf.outsiders.known().await?;
-            if outsiders.may_lack_more {
+            if outsiders.may_lack_more || seen.is_outgrown {
                 return Ok(());
             }
             definition.unregistered = outsiders.turned_away().len() as u64;

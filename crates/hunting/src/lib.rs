@@ -6,11 +6,12 @@
 mod asking;
 pub mod batches;
 pub mod calls;
-mod calls_end;
+pub mod calls_end;
 pub mod following;
 pub mod lead;
 pub mod matched;
 pub mod report;
+mod revising;
 pub mod rows;
 pub mod shelf;
 pub mod start;

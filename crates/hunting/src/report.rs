@@ -20,6 +20,7 @@ use tallyproof_serving::refusal::Refusal;
 use tallyproof_sketch::values::{HOSTS_PER_VALUE, HostValue, Page, Paging, ValueCount};
 use tallyproof_tables as tables;
 
+use super::revising::{OUTGROWN, Wanted};
 use super::shelf::{Loaded, Shelf};
 use super::stored::{Definition, Told, now_s, reasons_key, time};
 use super::wound_back;
@@ -141,6 +142,7 @@ pub fn describe(
         if is_wound_back { results.not_matched.len() } else { (&doubted | &unsettled).len() };
     let (ever_matched, with_rows) =
         (results.row_count(), is_wound_back.then(|| results.ever_matched.clone()));
+    let asks = Some(results.terms.expression.clone()).filter(|it| *it != hunt.terms.expression);
     let days = days(&results, hunt.closed.as_ref().map_or(now_s(ledger), |it| it.at.as_second()));
     drop(results);
 
@@ -167,6 +169,9 @@ pub fn describe(
     let mut warnings = hunt.warnings.clone();
     if let Some(with_rows) = with_rows {
         warnings.push(wound_back::warning((ledger, &shelf.fleet), hunt, &with_rows)?);
+    }
+    if hunt.patience.until_no && hunt.closed.is_none() && Wanted::by(ledger, hunt)?.is_outgrown {
+        warnings.push(OUTGROWN.into());
     }
     let HuntCounts { failed, .. } = summary.counts;
     if overdue > 0 {
@@ -237,6 +242,7 @@ pub fn describe(
         unregistered: hunt.unregistered,
         signed,
         lists,
+        asks,
         progress,
         days,
         warnings,

@@ -108,7 +108,7 @@ fn row(
     hidden: &[String],
 ) -> Result<Row, Refusal> {
     let (Match { agent, value, signature }, (batch, at_s)) = found;
-    let (present, state) = results.present(agent);
+    let (present, state) = results.present(agent, batch);
     let name_now = &entry(registry, present)?.host;
     let (entry, mut json) = (entry(registry, agent)?, results.texts.json(&value));
     let partial = matches!(value, Kept::Elements(Shape::PartOfAList, _));

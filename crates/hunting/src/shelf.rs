@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use tallyproof_hunts::{
-    Answer, Counts, Hosts, HuntId, Limits, Outcome, Results, Standing, Taken, Wait,
+    Answer, Batch, Counts, Hosts, HuntId, Limits, Outcome, Results, Standing, Taken, Wait,
 };
 use tallyproof_ledger::{Change, Changed, Ledger, Revision, Scan};
 use tallyproof_membership::builds::{Builds, Needed};
@@ -75,8 +75,8 @@ struct Entry {
 pub struct Loaded {
     pub id: HuntId,
     name: String,
-    /// For its `where`.
-    needed: Needed,
+    /// For the `where` of the terms with this ID.
+    needed: Mutex<Option<(HuntId, Needed)>>,
     results: Mutex<Results>,
     /// The results have every batch up to this revision of their table.
     read_to: Arc<tokio::sync::Mutex<Revision>>,
@@ -86,9 +86,17 @@ impl Loaded {
     /// As it started.
     pub fn new(definition: &Definition, hosts: Hosts) -> Self {
         let Definition { name, terms, tags, patience, .. } = definition.clone();
-        let needed = Needed::by([&*terms.expression]);
         let (id, results) = (terms.id(), Mutex::new(Results::new(terms, tags, patience, hosts)));
-        Self { id, name, needed, results, read_to: Arc::default() }
+        Self { id, name, needed: Mutex::default(), results, read_to: Arc::default() }
+    }
+
+    /// The oldest agent whose no counts, as its `results` ask now.
+    pub fn needed(&self, results: &Results) -> Needed {
+        let mut known = self.needed.lock().expect("nothing panics while holding this");
+        known.take_if(|it| it.0 != results.asked_id());
+        known
+            .get_or_insert_with(|| (results.asked_id(), Needed::by([&*results.terms.expression])))
+            .1
     }
 
     /// It may be held for a while, so call this only where blocking is allowed.
@@ -264,9 +272,10 @@ impl Shelf {
         // In this order, a run that has just begun is not taken for as old as the one before.
         let has_leave = self.leases.latest(agent).map_or(0, |it| it.run) == run;
         let host = self.standing(agent, asked_s);
+        let needed = hunt.needed(&hunt.results());
         let outcome = match outcome {
             _ if !has_leave => Outcome::Waiting(Wait::Leave),
-            Outcome::NoMatch if self.builds.is_too_old(agent, hunt.needed) => {
+            Outcome::NoMatch if self.builds.is_too_old(agent, needed) => {
                 Outcome::Waiting(Wait::Upgrade)
             }
             outcome => outcome,
@@ -372,6 +381,7 @@ impl Shelf {
                     least_pause = LEFT_TO_THE_LEADER.1;
                 }
                 let batch = results.draft(now_s, limits, |it| registry.agent_key(it));
+                let batch = Batch { oldest_believed: Some(hunt.needed(&results).0), ..batch };
                 (results.next_batch(), batch, results.row_count())
             };
             let row = tables::pack(&batch);

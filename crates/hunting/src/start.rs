@@ -15,7 +15,6 @@ use tallyproof_monitors::destination::{
     Webhook, check_headers, check_secret, check_url, new_secret,
 };
 use tallyproof_overlay::Overlay;
-use tallyproof_protocol::wire::Definitions;
 use tallyproof_protocol::{Prompt, Scope};
 use tallyproof_published::indicators;
 use tallyproof_published::lists::{self, Pinned};
@@ -31,6 +30,7 @@ use tallyproof_tables::places::Places;
 use tokio::time::timeout;
 
 use super::report::{FleetNow, describe};
+use super::revising::definitions;
 use super::shelf::{Loaded, Shelf};
 use super::stored::{Definition, now_s};
 
@@ -91,7 +91,8 @@ pub async fn start(
         url: format!("{console_url}/#/hunts?name={name}"),
         warnings,
         unregistered: outsiders.turned_away().len() as u64,
-        revised_lists: None,
+        revised: None,
+        follows: None,
         closed: None,
         final_counts: None,
         revision: None,
@@ -105,6 +106,7 @@ pub async fn start(
         let hosts = Hosts::from_iter(scope.agents().chain(expired).map(|it| it.0));
         definition.tags = definition.terms.tags(&definitions(&own, &definition.terms)?);
         check_size(&definition, &hosts)?;
+        definition.note_families(&lists::all(&own)?);
         let (Definition { name, terms, started_by, .. }, id) =
             (&definition, definition.id().to_string());
         let select = terms.select.as_ref().map_or(String::new(), |it| format!(", select {it}"));
@@ -312,11 +314,4 @@ fn check_size(Definition { terms, tags, .. }: &Definition, hosts: &Hosts) -> Res
         return Ok(());
     };
     Err(Refusal::bad_request(reason))
-}
-
-/// The indicators in force, if the hunt may read any.
-fn definitions(ledger: &Ledger, terms: &Terms) -> Result<Definitions, Refusal> {
-    let may_read = terms.texts().any(|it| it.contains("indicator"));
-    let all = if may_read { indicators::in_force(ledger)? } else { Vec::new() };
-    Ok(Definitions(all.into_iter().map(|it| (it.name, it.definition.digest())).collect()))
 }

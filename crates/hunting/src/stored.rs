@@ -1,11 +1,15 @@
 //! A hunt's rows in the ledger.
 
+use std::collections::BTreeSet;
+
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use tallyproof_api::hunts::{ClosedBecause, Closing, WaitFor};
-use tallyproof_hunts::{Batch, Counts, HuntId, Patience, Tags, Terms};
+use tallyproof_api::lists::PublishedList;
+use tallyproof_hunts::{Batch, Counts, HuntId, Patience, Revised, Tags, Terms};
 use tallyproof_ledger::{Change, Changed, Ledger, Revision, Row, Scan};
 use tallyproof_monitors::destination::Webhook;
+use tallyproof_monitors::family::{self, Follower};
 use tallyproof_published::lists;
 use tallyproof_serving::deadlines::ledger_deadline;
 use tallyproof_serving::refusal::Refusal;
@@ -23,7 +27,10 @@ pub struct Definition {
     pub terms: Terms,
     /// Set together with the batch that revises them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub revised_lists: Option<Vec<ListVersion>>,
+    pub revised: Option<Revised>,
+    /// See [`family`]. `None` unless it has `until_no` and reads a list, or if an earlier release started it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub follows: Option<BTreeSet<String>>,
     pub tags: Tags,
     pub for_s: u32,
     pub wait_for: WaitFor,
@@ -83,7 +90,23 @@ impl Definition {
 
     /// Those that hosts keep for it.
     pub fn lists(&self) -> &[ListVersion] {
-        self.revised_lists.as_ref().unwrap_or(&self.terms.lists)
+        self.revised.as_ref().map_or(&self.terms.lists, |it| &it.lists)
+    }
+
+    pub fn follower(&self) -> Follower<'_> {
+        Follower {
+            expression: self.revised.as_ref().map_or(&self.terms.expression, |it| &it.expression),
+            follows: self.follows.as_ref(),
+            // Its start is rounded down.
+            set_at: time(self.terms.started_s + 1),
+        }
+    }
+
+    /// Decides which families of these lists it follows, unless that has been done.
+    pub fn note_families(&mut self, lists: &[PublishedList]) {
+        if self.follows.is_none() && self.patience.until_no {
+            self.follows = family::covered(self.follower(), None, lists);
+        }
     }
 
     pub fn ends_s(&self) -> i64 {

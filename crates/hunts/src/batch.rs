@@ -1,6 +1,6 @@
 //! Answers that are saved together, each of which replaces any earlier one of its host.
 //!
-//! This is a stored format: its fields and variants keep their order.
+//! This is a stored format, at version 2: its fields and variants keep their order, and new fields go last.
 
 use std::collections::BTreeMap;
 
@@ -10,7 +10,11 @@ use tallyproof_registry::{AgentId, Signature};
 use tallyproof_sketch::ListVersion;
 
 use crate::messages::Wait;
+use crate::terms::{Tags, Terms};
 use crate::value::Shape;
+
+/// Major, minor and patch.
+pub type Release = [u32; 3];
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Batch {
@@ -18,7 +22,7 @@ pub struct Batch {
     pub at_s: i64,
     /// The elements that no earlier batch has, as canonical JSON. They take the next numbers.
     pub texts: Vec<Box<str>>,
-    /// No host is among these twice in one hunt.
+    /// A host is among these again only if it has been cleared since, and was then asked anew.
     pub matches: Vec<Match>,
     pub not_matched: RoaringBitmap,
     /// Those of `not_matched` that have only just started, and are to be asked again.
@@ -29,9 +33,12 @@ pub struct Batch {
     pub failed: BTreeMap<String, RoaringBitmap>,
     /// Hosts that are pending for a new reason.
     pub waiting: Vec<(AgentId, Wait)>,
-    /// The batches of release 0.3.0 end before this.
+    /// Version 1, of release 0.3.0, ends before this.
     #[serde(deserialize_with = "unless_ended")]
     pub followed: Followed,
+    /// The oldest agent whose no its querier believed. Release 0.3.0 believed any.
+    #[serde(deserialize_with = "unless_ended")]
+    pub oldest_believed: Option<Release>,
 }
 
 /// What only a hunt that follows its matches saves.
@@ -43,12 +50,28 @@ pub struct Followed {
     pub joined: RoaringBitmap,
     /// What each of these hosts has become, by being moved, renamed or reimaged.
     pub successors: Vec<(AgentId, AgentId)>,
-    /// Hosts answer from these from now on, so no earlier no stands.
-    pub lists: Option<Vec<ListVersion>>,
+    /// Hosts are asked this from now on, so no earlier no stands.
+    pub revised: Option<Revised>,
 }
 
-fn unless_ended<'de, D: Deserializer<'de>>(from: D) -> Result<Followed, D::Error> {
-    Ok(Followed::deserialize(from).unwrap_or_default())
+/// All that can change in what a hunt asks.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Revised {
+    pub expression: String,
+    pub lists: Vec<ListVersion>,
+    pub tags: Tags,
+}
+
+impl Revised {
+    pub fn of(&self, first: &Terms) -> Terms {
+        Terms { expression: self.expression.clone(), lists: self.lists.clone(), ..first.clone() }
+    }
+}
+
+fn unless_ended<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    from: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(from).unwrap_or_default())
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -19,7 +19,7 @@ mod terms;
 mod texts;
 mod value;
 
-pub use batch::{Batch, Followed, Kept, Match};
+pub use batch::{Batch, Followed, Kept, Match, Release, Revised};
 pub use collector::{Book, Collector, Debtor};
 pub use evaluate::{Answerer, Compiler, answer_each};
 pub use messages::{Answer, Ask, MAX_REPLY_BYTES, Outcome, Piece, Reply, Request, Spell, Wait};

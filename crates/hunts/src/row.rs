@@ -41,7 +41,7 @@ pub struct Row {
 pub enum RowState {
     #[default]
     Matched,
-    /// It has since said no.
+    /// It has since said no. If it then matched again, it has a later row too.
     Cleared,
     /// It was excused, or has failed since its no.
     Failed,

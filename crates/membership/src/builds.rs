@@ -41,7 +41,7 @@ pub struct Builds {
 
 /// The oldest release of the agent that reads some expressions rightly.
 #[derive(Clone, Copy)]
-pub struct Needed(Release);
+pub struct Needed(pub Release);
 
 impl Needed {
     pub fn by<'a>(expressions: impl IntoIterator<Item = &'a str>) -> Self {

@@ -1,4 +1,4 @@
-//! A monitor of an advisory follows that advisory's lists as they are now. See journal/bugs/r4-monitor-follows-its-advisory.md.
+//! A monitor or a hunt of an advisory follows that advisory's lists as they are now. See journal/bugs/r4-monitor-follows-its-advisory.md.
 //!
 //! A question is about a whole family of lists if it has the tests that `list check` makes of them, joined
 //! by `||`. Each check then adds the tests that the family has gained, such as for its first hash.
@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use jiff::Timestamp;
 use tallyproof_api::lists::{PublishedList, is_named_after, tests_of};
 use tallyproof_ledger::Ledger;
 use tallyproof_published::lists;
@@ -15,76 +16,97 @@ use tallyproof_serving::refusal::Refusal;
 
 use super::stored::Definition;
 
-/// The question that the monitor's next check asks.
-pub fn question(ledger: &Ledger, monitor: &Definition) -> Result<String, Refusal> {
-    Ok(match monitor.follows.iter().flatten().next() {
-        None => monitor.expression.clone(),
-        Some(_) => widened(monitor, &lists::all(ledger)?, |_| Vec::new()),
+/// A question that is asked again and again.
+#[derive(Clone, Copy)]
+pub struct Follower<'a> {
+    pub expression: &'a str,
+    /// What [`covered`] gave.
+    pub follows: Option<&'a BTreeSet<String>>,
+    pub set_at: Timestamp,
+}
+
+impl Definition {
+    pub fn follower(&self) -> Follower<'_> {
+        let Self { expression, follows, set_at, .. } = self;
+        Follower { expression, follows: follows.as_ref(), set_at: *set_at }
+    }
+}
+
+impl<'a> Follower<'a> {
+    fn families(self) -> impl Iterator<Item = &'a String> {
+        self.follows.into_iter().flatten()
+    }
+}
+
+/// The question that it is to ask next.
+pub fn question(ledger: &Ledger, follower: Follower) -> Result<String, Refusal> {
+    Ok(match follower.families().next() {
+        None => follower.expression.into(),
+        Some(_) => widened(follower, &lists::all(ledger)?, |_| Vec::new()),
     })
 }
 
 /// The most that it could ask once the list `name` has been published, whatever that holds. That may be too
 /// long to compile, so its own question follows, and each test that it could make of that list.
-pub fn questions_with(monitor: &Definition, lists: &[PublishedList], name: &str) -> Vec<String> {
+pub fn questions_with(follower: Follower, lists: &[PublishedList], name: &str) -> Vec<String> {
     let known = lists.iter().find(|it| it.name == name).map(|it| it.kind);
     let tests = |family: &str| -> Vec<_> {
         let fits =
             |&kind: &_| is_named_after(family, name, kind) && known.is_none_or(|it| it == kind);
         ListKind::ALL.into_iter().filter(fits).flat_map(|kind| any_tests(name, kind)).collect()
     };
-    let mut questions = vec![widened(monitor, lists, tests), monitor.expression.clone()];
+    let mut questions = vec![widened(follower, lists, tests), follower.expression.into()];
     questions.dedup();
-    questions.extend(monitor.follows.iter().flatten().flat_map(|it| tests(it)));
+    questions.extend(follower.families().flat_map(|it| tests(it)));
     questions
 }
 
-/// The lists of the family that the monitor follows, if `name` could be among them.
+/// The lists of the family that it follows, if `name` could be among them.
 pub fn kin_of<'a>(
     name: &'a str,
-    monitor: &'a Definition,
+    follower: Follower<'a>,
     lists: &'a [PublishedList],
 ) -> impl Iterator<Item = &'a PublishedList> {
     let fits = move |it: &&String| ListKind::ALL.iter().any(|&kind| is_named_after(it, name, kind));
-    monitor.follows.iter().flatten().filter(fits).flat_map(|family| members(family, lists))
+    follower.families().filter(fits).flat_map(|family| members(family, lists))
 }
 
-/// The families that the monitor's question is about: those that it covered when it was set, and those
+/// The families that its question is about: those that it covered when it was set, and those
 /// that it followed `before`, if it still has the same tests of them. `None` if it reads no list.
-pub(super) fn covered(
-    monitor: &Definition,
-    before: Option<&Definition>,
+pub fn covered(
+    Follower { expression, set_at, .. }: Follower,
+    before: Option<Follower>,
     lists: &[PublishedList],
 ) -> Option<BTreeSet<String>> {
-    let Definition { expression, set_at, .. } = monitor;
     let is_covered = |family: &&str| {
         let Some(run) = Run::find(expression, family, lists) else { return false };
         // Of a monitor that an earlier release set, only times tell what the family has gained since.
         let is_later = |it: &PublishedList| {
             let is_read = any_tests(&it.name, it.kind).iter().any(|it| run.tests.contains(it));
-            it.published_at > *set_at && (it.version == 1 || is_read)
+            it.published_at > set_at && (it.version == 1 || is_read)
         };
-        let was_followed = |old: &Definition| {
-            let follows = old.follows.clone().or_else(|| covered(old, None, lists));
+        let was_followed = |old: Follower| {
+            let follows = old.follows.cloned().or_else(|| covered(old, None, lists));
             follows.is_some_and(|it| it.contains(*family))
-                && Run::find(&old.expression, family, lists).is_some_and(|it| it.tests == run.tests)
+                && Run::find(old.expression, family, lists).is_some_and(|it| it.tests == run.tests)
         };
         members(family, lists)
             .all(|it| is_later(it) || it.tests().iter().all(|it| run.tests.contains(it)))
             || before.is_some_and(was_followed)
     };
     let families = BTreeSet::from_iter(lists.iter().map(family_of));
-    monitor
-        .may_read_lists()
+    expression
+        .contains("lists")
         .then(|| families.into_iter().filter(is_covered).map(Into::into).collect())
 }
 
 fn widened(
-    monitor: &Definition,
+    follower: Follower,
     lists: &[PublishedList],
     more: impl Fn(&str) -> Vec<String>,
 ) -> String {
-    let mut question = monitor.expression.clone();
-    for family in monitor.follows.iter().flatten() {
+    let mut question = follower.expression.to_owned();
+    for family in follower.families() {
         let Some(Run { tests, last }) = Run::find(&question, family, lists) else { continue };
         let all = members(family, lists).flat_map(PublishedList::tests).chain(more(family));
         let gained = Vec::from_iter(&BTreeSet::from_iter(all) - &tests);
@@ -149,7 +171,6 @@ fn place_of(test: &str, question: &str) -> Option<Range<usize>> {
 
 #[cfg(test)]
 mod tests {
-    use jiff::Timestamp;
     use serde_json::json;
     use tallyproof_api::token::{Role, Token};
     use tallyproof_question::Question;
@@ -176,11 +197,14 @@ mod tests {
     fn set(question: &str, before: Option<&Definition>, lists: &[PublishedList]) -> Definition {
         let new = serde_json::from_value(json!({ "where": question })).unwrap();
         let monitor = Definition::new("m", &new, &Token::new("a".into(), Role::Admin), before);
-        Definition { follows: covered(&monitor, before, lists), ..monitor }
+        Definition {
+            follows: covered(monitor.follower(), before.map(Definition::follower), lists),
+            ..monitor
+        }
     }
 
     fn asks(monitor: &Definition, lists: &[PublishedList]) -> String {
-        widened(monitor, lists, |_| Vec::new())
+        widened(monitor.follower(), lists, |_| Vec::new())
     }
 
     #[test]
@@ -211,7 +235,7 @@ mod tests {
             set(&format!("host != '{}' && {ADDRESSES}", "x".repeat(680)), None, &all[..1]);
         assert!(Question::compile(&asks(&monitor, &all)).is_err());
         for name in ["aa", "aa_addresses", "aa_domains", "aa_hashes", "other"] {
-            let questions = questions_with(&monitor, &all, name);
+            let questions = questions_with(monitor.follower(), &all, name);
             let mut compiled = questions.iter().flat_map(|it| Question::compile(it));
             assert_eq!(compiled.any(|it| it.lists().contains(&name.into())), name != "other");
         }
@@ -230,7 +254,7 @@ mod tests {
         let all = advisory(&["addresses", "hashes"]);
         let first = set(ADDRESSES, None, &all[..1]);
         let older = Definition { follows: None, set_at: Timestamp::UNIX_EPOCH, ..first.clone() };
-        assert_eq!(covered(&older, None, &all), first.follows);
+        assert_eq!(covered(older.follower(), None, &all), first.follows);
         for before in [first, older] {
             let again = set(&format!("store == 's' && {ADDRESSES}"), Some(&before), &all);
             assert!(asks(&again, &all).contains(HASHES));

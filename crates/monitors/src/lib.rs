@@ -124,7 +124,11 @@ pub async fn set(
         let change = tables::audited(&by.name, "monitor.set", &subject);
         let before = old.map(|old| &old.definition);
         let mut definition = Definition::new(name, &new, by, before);
-        definition.follows = family::covered(&definition, before, &lists::all(ledger)?);
+        definition.follows = family::covered(
+            definition.follower(),
+            before.map(Definition::follower),
+            &lists::all(ledger)?,
+        );
         let change = change.put(DEFINITIONS, name, tables::encode(&definition));
         let Some(old) = old else { return owners::take_place(ledger, by, &definition, change) };
         redefining::carry_over(ledger, change, old, &definition)
@@ -184,7 +188,7 @@ pub async fn show(ledger: &Ledger, role: Role, name: &str) -> Result<Monitor, Re
 }
 
 fn view(ledger: &Ledger, stored: &Stored, role: Role) -> Result<Monitor, Refusal> {
-    let asks = family::question(ledger, &stored.definition)?;
+    let asks = family::question(ledger, stored.definition.follower())?;
     let asks = (asks != stored.definition.expression).then_some(asks);
     Ok(Monitor { asks, ..stored.view(ledger, role)? })
 }

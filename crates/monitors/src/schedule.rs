@@ -388,7 +388,7 @@ impl Schedule {
     /// analysts, since a group fits one sweep, and [`Self::run`] rests between groups.
     async fn collect(&self, definition: &Definition) -> Result<Counted, Refusal> {
         let (name, began) = (format!("{ASKER}{}", definition.owner()), Instant::now());
-        let question = family::question(&self.ledger, definition)?;
+        let question = family::question(&self.ledger, definition.follower())?;
         loop {
             let asker = Asker { held: 0, name: name.clone(), goes_first: true, watched: None };
             let request = request(ASKER.into(), &question, definition);

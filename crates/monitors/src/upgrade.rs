@@ -34,7 +34,8 @@ pub async fn note_families(ledger: &Ledger, monitors: &[Stored]) -> Result<bool,
     }
     let (lists, mut change) = (lists::all(ledger)?, Change::new());
     for Stored { definition, revision, .. } in old {
-        let (name, follows) = (&definition.name, family::covered(definition, None, &lists));
+        let (name, follows) =
+            (&definition.name, family::covered(definition.follower(), None, &lists));
         let row = tables::encode(&Definition { follows, ..definition.clone() });
         change = change.expect(DEFINITIONS, name, Some(*revision)).put(DEFINITIONS, name, row);
     }

@@ -9,6 +9,9 @@ use crate::batch::Followed;
 use crate::row::RowState;
 use crate::terms::{HuntId, Tags, Terms};
 
+/// After this long, no querier asks as it did before a batch.
+const READ_BY_ALL_WITHIN_S: i64 = 5;
+
 impl Results {
     /// Each is in one state.
     pub fn hosts(&self) -> RoaringBitmap {
@@ -17,15 +20,37 @@ impl Results {
 
     /// What the hosts of this batch were asked.
     pub fn terms_of_batch(&self, number: usize) -> Terms {
-        let later = self.earlier_lists.partition_point(|it| it.0 <= number);
-        let lists = self.earlier_lists.get(later).map_or(&self.terms.lists, |it| &it.1);
-        Terms { lists: lists.clone(), ..self.terms.clone() }
+        let later = self.earlier_terms.partition_point(|it| it.0 <= number);
+        self.earlier_terms.get(later).map_or(&self.terms, |it| &it.1).clone()
     }
 
-    /// For the host of a row: what its machine is now, and how that stands.
-    pub fn present(&self, mut agent: AgentId) -> (AgentId, RowState) {
+    /// Only then are matches signed, so that all of a hunt's signatures are on the `where` that it shows.
+    pub(super) fn has_first_wording(&self) -> bool {
+        self.earlier_terms.first().is_none_or(|it| it.1.expression == self.terms.expression)
+    }
+
+    /// Whether a match of this host would be the one that its row tells of.
+    pub(super) fn has_its_row(&self, AgentId(host): AgentId) -> bool {
+        self.ever_matched.contains(host) && !self.spent.contains(host)
+    }
+
+    /// For a host that is in no state, and gets a row in the next batch.
+    pub(super) fn retire_any_row(&mut self, agent: AgentId) {
+        if self.ever_matched.contains(agent.0) {
+            self.last_rows.insert(agent, self.next_batch());
+            self.held.remove(&agent);
+            let marks = self.without_value.values_mut().chain([&mut self.partial]);
+            marks.for_each(|it| _ = it.remove(agent.0));
+        }
+    }
+
+    /// For the host of a row in this batch: what its machine is now, and how that row's match stands.
+    pub fn present(&self, mut agent: AgentId, batch: usize) -> (AgentId, RowState) {
         while let Some(&next) = self.successors.get(&agent) {
             agent = next;
+        }
+        if self.last_rows.get(&agent).is_some_and(|&last| batch < last) {
+            return (agent, RowState::Cleared);
         }
         let states = [
             (&self.matched, RowState::Matched),
@@ -47,17 +72,23 @@ impl Results {
     }
 
     pub(super) fn follow(&mut self, at_s: i64, followed: Followed) {
-        let Followed { saying_no, joined, successors, lists } = followed;
+        let Followed { saying_no, joined, successors, revised } = followed;
         self.saying_no.extend(saying_no.into_iter().map(|it| (AgentId(it), at_s)));
         for (old, new) in successors.into_iter().filter(|(old, new)| old < new) {
             self.succeed(old, new);
         }
         self.pending |= joined;
-        if let Some(lists) = lists {
-            let earlier = std::mem::replace(&mut self.terms.lists, lists);
-            self.earlier_lists.push((self.next_batch(), earlier));
-            self.asked = asked(&self.terms, &self.tags);
+        if let Some(revised) = revised {
+            let terms = revised.of(&self.terms);
+            // An answer names its terms, and not their tags.
+            if terms == self.terms {
+                self.current_from_s = at_s + READ_BY_ALL_WITHIN_S;
+            }
+            self.asked = asked(&terms, &revised.tags);
+            let earlier = std::mem::replace(&mut self.terms, terms);
+            self.earlier_terms.push((self.next_batch(), earlier));
             let said_no = self.not_matched.clone();
+            self.spent |= &said_no & &self.ever_matched;
             self.take_out(&said_no);
             self.pending |= said_no;
             (self.saying_no, self.rests) = Default::default();
@@ -69,6 +100,7 @@ impl Results {
     fn succeed(&mut self, old: AgentId, new: AgentId) {
         let both = RoaringBitmap::from([old.0, new.0]);
         let is_a_match = !self.matched.is_disjoint(&both);
+        self.spent |= &both & &self.not_matched & &self.ever_matched;
         self.take_out(&both);
         for agent in [old, new] {
             self.waiting.remove(&agent);
@@ -77,10 +109,13 @@ impl Results {
         if let Some(elements) = self.held.remove(&old) {
             self.held.entry(new).or_insert(elements);
         }
+        if let Some(batch) = self.last_rows.remove(&old) {
+            self.last_rows.entry(new).or_insert(batch);
+        }
         if self.ever_matched.contains(old.0) {
             self.successors.insert(old, new);
         }
-        let marks = [&mut self.ever_matched, &mut self.partial].into_iter();
+        let marks = [&mut self.ever_matched, &mut self.spent, &mut self.partial].into_iter();
         for hosts in marks.chain(self.without_value.values_mut()) {
             if hosts.remove(old.0) {
                 hosts.insert(new.0);

@@ -12,9 +12,8 @@ use indexmap::IndexSet;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use tallyproof_registry::{AgentId, PublicKey};
-use tallyproof_sketch::ListVersion;
 
-use crate::batch::{Batch, Kept, Match};
+use crate::batch::{Batch, Kept, Match, Release};
 use crate::messages::{Outcome, Spell, Wait};
 use crate::patience::Patience;
 use crate::terms::{HuntId, Tags, Terms};
@@ -22,6 +21,9 @@ use crate::texts::{Element, Texts};
 use crate::value::Shape;
 
 pub const SIGNED_MATCHES: usize = 512;
+
+/// The first that could answer a hunt.
+const FIRST_RELEASE: Release = [0, 3, 0];
 
 /// A batch takes no further answer beyond this weight, so that no question's answer waits long behind
 /// it in the ledger. A unit of weight is about a byte on the disk.
@@ -66,7 +68,7 @@ pub enum Taken {
 
 /// The public fields show only what has been saved.
 pub struct Results {
-    /// With the lists that hosts answer from now.
+    /// As hosts are asked now.
     pub terms: Terms,
     pub patience: Patience,
     pub matched: RoaringBitmap,
@@ -93,11 +95,18 @@ pub struct Results {
     pub singles: usize,
     /// How many hosts it had at its start.
     pub started_with: u64,
-    tags: Tags,
     /// The ID of `terms`, and their bytes as hosts are sent them.
     asked: (HuntId, Vec<u8>),
-    /// The lists that were replaced, each with the number of the batch that did so.
-    earlier_lists: Vec<(usize, Vec<ListVersion>)>,
+    /// The terms that were replaced, each with the number of the batch that did so.
+    earlier_terms: Vec<(usize, Terms)>,
+    /// A no to a request from before this time may be by the indicators that were replaced.
+    current_from_s: i64,
+    /// Those of `ever_matched` that were cleared and then asked anew, so that a match needs a new row.
+    spent: RoaringBitmap,
+    /// For each host that has had several rows, the batch with its last.
+    last_rows: HashMap<AgentId, usize>,
+    /// The hosts whose last word was a no, by the oldest agent that was believed then.
+    noes: BTreeMap<Release, RoaringBitmap>,
     /// The matches that have said nothing but no since this time.
     saying_no: HashMap<AgentId, i64>,
     /// What each host that has matched has become.
@@ -145,8 +154,11 @@ impl Results {
         Self {
             started_with: hosts.len(),
             asked: following::asked(&terms, &tags),
-            tags,
-            earlier_lists: Vec::new(),
+            earlier_terms: Vec::new(),
+            current_from_s: i64::MIN,
+            spent: RoaringBitmap::new(),
+            last_rows: HashMap::new(),
+            noes: BTreeMap::new(),
             saying_no: HashMap::new(),
             successors: HashMap::new(),
             terms,
@@ -248,7 +260,7 @@ impl Results {
                     batch.followed.saying_no.insert(agent.0);
                 }
                 Outcome::NoMatch => _ = batch.not_matched.insert(agent.0),
-                Outcome::Match(..) if self.ever_matched.contains(agent.0) => {
+                Outcome::Match(..) if self.has_its_row(agent) => {
                     batch.matched_again.insert(agent.0);
                 }
                 Outcome::Failed(cause) => {
@@ -259,7 +271,7 @@ impl Results {
                     let value = draft.keep(unsaved);
                     let text = || self.terms.signed_bytes(agent, &self.texts.unsaved_json(unsaved));
                     let signature = signature.clone().filter(|it| {
-                        (value.is_some() && signed < SIGNED_MATCHES)
+                        (value.is_some() && signed < SIGNED_MATCHES && self.has_first_wording())
                             && key_of(agent).is_some_and(|key| key.verify(&text(), it))
                     });
                     signed += usize::from(signature.is_some());
@@ -288,6 +300,7 @@ impl Results {
             failed,
             waiting,
             followed,
+            oldest_believed,
         } = batch;
         texts.into_iter().for_each(|it| self.texts.push(&self.terms, it));
         let matched = RoaringBitmap::from_iter(matches.iter().map(|it| it.agent.0)) | matched_again;
@@ -297,6 +310,8 @@ impl Results {
             (self.row_count() + matches.len() as u64, &not_matched | &followed.saying_no);
         self.take_out(&(&answered | &pending));
         self.pending |= pending;
+        *self.noes.entry(oldest_believed.unwrap_or(FIRST_RELEASE)).or_default() |= &said_no;
+        matches.iter().for_each(|it| self.retire_any_row(it.agent));
         self.count_as_matches(&matched);
         self.not_matched |= not_matched;
         self.unsettled |= unsettled;
@@ -333,10 +348,11 @@ impl Results {
             self.saying_no.remove(&agent);
             self.texts.remove_holder(agent, self.held.get(&agent).map_or(&[], |it| it));
         }
-        let Self { matched, not_matched, unsettled, failed, pending, failures, .. } = self;
+        let Self { matched, not_matched, unsettled, failed, pending, failures, noes, .. } = self;
         for state in [matched, not_matched, unsettled, failed, pending]
             .into_iter()
             .chain(failures.values_mut())
+            .chain(noes.values_mut())
         {
             *state -= hosts;
         }
@@ -348,6 +364,7 @@ impl Results {
             self.texts.add_holder(agent, self.held.get(&agent).map_or(&[], |it| it));
         }
         self.ever_matched |= hosts;
+        self.spent -= hosts;
         self.matched |= hosts;
     }
 

@@ -4,7 +4,7 @@ use roaring::RoaringBitmap;
 use tallyproof_registry::AgentId;
 
 use super::{Results, SIGNED_MATCHES, Taken};
-use crate::batch::Kept;
+use crate::batch::{Kept, Release};
 use crate::messages::{Ask, Outcome, Spell, Wait};
 use crate::patience::{Standing, pause_s};
 use crate::terms::HuntId;
@@ -48,7 +48,7 @@ impl Results {
         self.is_owed_by(agent).then(|| Ask {
             terms: self.asked.1.clone(),
             age_s: (now_s + 1 - self.terms.started_s).try_into().unwrap_or(0),
-            wants_signature: self.signed < SIGNED_MATCHES,
+            wants_signature: self.signed < SIGNED_MATCHES && self.has_first_wording(),
             spell,
         })
     }
@@ -86,6 +86,7 @@ impl Results {
         let is_matched = self.matched.contains(agent.0);
         match outcome {
             Outcome::Waiting(wait) => return self.wait(agent, wait),
+            Outcome::NoMatch if host.now_s < self.current_from_s => return Taken::Later,
             Outcome::NoMatch if host.is_doubted => return self.wait(agent, Wait::Leave),
             Outcome::NoMatch if is_matched => self.take_no_of_a_match(agent, host),
             Outcome::NoMatch => self.take_no(agent, host),
@@ -93,9 +94,7 @@ impl Results {
             _ if is_matched && !self.saying_no.contains_key(&agent) => {}
             Outcome::Failed(_) if self.failed.contains(agent.0) => {}
             Outcome::Failed(_) if is_matched => self.save_later(agent, STILL_A_MATCH),
-            Outcome::Match(..) if self.ever_matched.contains(agent.0) => {
-                self.save_later(agent, STILL_A_MATCH);
-            }
+            Outcome::Match(..) if self.has_its_row(agent) => self.save_later(agent, STILL_A_MATCH),
             Outcome::Failed(cause) => self.save_later(agent, Outcome::Failed(shortened(cause))),
             Outcome::Match(sent, signature) => match self.texts.resolve(&self.terms, sent) {
                 Ok(value) => self.save_later(agent, Outcome::Match(value, signature)),
@@ -156,16 +155,24 @@ impl Results {
 
     /// Takes back the no of each of these hosts, since another machine may be the host.
     pub fn doubt(&mut self, hosts: &RoaringBitmap) {
+        self.take_back(hosts, Wait::Leave);
+    }
+
+    /// Takes back each no that may be from an older agent than this, since an earlier release saved it.
+    pub fn believe_only(&mut self, oldest: Release) {
+        let hosts = self.noes.range(..oldest).fold(RoaringBitmap::new(), |all, it| all | it.1);
+        self.take_back(&hosts, Wait::Upgrade);
+    }
+
+    fn take_back(&mut self, hosts: &RoaringBitmap, wait: Wait) {
         for agent in hosts.iter().map(AgentId) {
             let unsaved = self.unsaved.get(&agent);
             let has_said_no =
                 self.not_matched.contains(agent.0) || self.saying_no.contains_key(&agent);
             if unsaved.map_or(has_said_no, |it| *it == Outcome::NoMatch) {
-                let has_matched = self.ever_matched.contains(agent.0);
-                self.save_later(
-                    agent,
-                    if has_matched { STILL_A_MATCH } else { Outcome::Waiting(Wait::Leave) },
-                );
+                let outcome =
+                    if self.has_its_row(agent) { STILL_A_MATCH } else { Outcome::Waiting(wait) };
+                self.save_later(agent, outcome);
             }
         }
     }

@@ -1,8 +1,8 @@
 //! Answers that are not a host's last word.
 
 use tallyproof_hunts::{
-    Batch, Followed, Hosts, Limits, Outcome, Patience, Results, RowState, Sent, Settle, Standing,
-    Terms,
+    Batch, Followed, Hosts, Limits, Outcome, Patience, Results, Revised, RowState, Sent, Settle,
+    Standing, Terms,
 };
 use tallyproof_registry::{AgentId, Bytes};
 use tallyproof_sketch::ListVersion;
@@ -55,6 +55,12 @@ fn answer(hunt: &mut Results, outcome: Outcome<Sent>, host: Standing) -> [u64; 4
 fn follow(hunt: &mut Results, followed: Followed) -> [u64; 4] {
     hunt.add(Batch { followed, ..hunt.empty_batch(0) });
     save(hunt)
+}
+
+fn revise(hunt: &mut Results, expression: &str) -> [u64; 4] {
+    let lists = vec![ListVersion { name: "bad".into(), version: 2, digest: Bytes([2; 16]) }];
+    let revised = Some(Revised { expression: expression.into(), lists, tags: Vec::new() });
+    follow(hunt, Followed { revised, ..<_>::default() })
 }
 
 #[test]
@@ -110,7 +116,10 @@ fn only_a_no_that_is_believed_ends_a_match_and_its_values() {
 
     assert_eq!(answer(&mut hunt, Outcome::NoMatch, at(4000, 3999)), [1, 0, 0, 0]);
     assert_eq!(answer(&mut hunt, Outcome::NoMatch, at(5000, 3999)), [0, 1, 0, 0]);
-    assert_eq!((hunt.texts.counts().count(), hunt.present(TILL)), (0, (TILL, RowState::Cleared)));
+    assert_eq!(
+        (hunt.texts.counts().count(), hunt.present(TILL, 0)),
+        (0, (TILL, RowState::Cleared))
+    );
     hunt.doubt(&Hosts::from([0]));
     assert_eq!(save(&mut hunt), [1, 0, 0, 0]);
     assert_eq!(Vec::from_iter(hunt.texts.counts()), [(1, r#""a""#)]);
@@ -177,7 +186,7 @@ fn a_match_passes_to_what_its_machine_becomes_and_outlasts_its_revocation() {
     let moved = Followed { successors: vec![(TILL, lane)], joined: [6].into(), ..<_>::default() };
     assert_eq!(follow(&mut hunt, moved), [1, 0, 0, 1]);
     assert_eq!(Vec::from_iter(hunt.wake(i64::MAX)), [5, 6]);
-    assert_eq!((hunt.present(TILL), hunt.row_count()), ((lane, RowState::Matched), 1));
+    assert_eq!((hunt.present(TILL, 0), hunt.row_count()), ((lane, RowState::Matched), 1));
     assert_eq!(hunt.holders(r#""a""#, 1), [lane]);
 }
 
@@ -188,8 +197,7 @@ fn no_no_outlasts_its_lists_and_a_row_keeps_those_that_it_was_signed_for() {
     for (outcome, now_s) in [(yes(), 1), (Outcome::NoMatch, 1000), (Outcome::NoMatch, 2000)] {
         answer(&mut hunt, outcome, at(now_s, -9000));
     }
-    let lists = vec![ListVersion { name: "bad".into(), version: 2, digest: Bytes([2; 16]) }];
-    assert_eq!(follow(&mut hunt, Followed { lists: Some(lists), ..<_>::default() }), [0, 0, 0, 1]);
+    assert_eq!(revise(&mut hunt, "has(skimmer)"), [0, 0, 0, 1]);
     assert!(hunt.asked_id() != asked && hunt.terms.is_same_hunt(&first));
     assert_eq!(answer(&mut hunt, yes(), at(3000, -9000)), [1, 0, 0, 0]);
     assert_eq!([hunt.terms_of_batch(0), hunt.terms_of_batch(4)], [first, hunt.terms.clone()]);
@@ -207,19 +215,13 @@ fn a_value_still_names_ten_hosts_once_the_first_to_have_it_are_fixed() {
 }
 
 #[test]
-// Known bug (wrong answer): journal/bugs/r4-second-match-keeps-its-first-value.md
-#[should_panic(expected = "kept its first value")]
 fn a_cleared_host_that_matches_a_revised_list_has_its_new_value() {
     let values_after = |earlier: Vec<(Outcome<Sent>, i64)>| {
         let mut hunt = hunt(Settle::USUAL, true);
         for (outcome, now_s) in earlier {
             answer(&mut hunt, outcome, at(now_s, -9000));
         }
-        let lists = vec![ListVersion { name: "bad".into(), version: 2, digest: Bytes([2; 16]) }];
-        assert_eq!(
-            follow(&mut hunt, Followed { lists: Some(lists), ..<_>::default() }),
-            [0, 0, 0, 1]
-        );
+        assert_eq!(revise(&mut hunt, "has(skimmer)"), [0, 0, 0, 1]);
         let anew = Outcome::Match(Sent::Text(r#"["b"]"#.into()), None);
         assert_eq!(answer(&mut hunt, anew, at(3000, -9000)), [1, 0, 0, 0]);
         Vec::from_iter(hunt.texts.counts().map(|it| it.1.to_owned()))
@@ -227,4 +229,82 @@ fn a_cleared_host_that_matches_a_revised_list_has_its_new_value() {
     assert_eq!(values_after(vec![(Outcome::NoMatch, 1)]), [r#""b""#]);
     let cleared = vec![(yes(), 1), (Outcome::NoMatch, 1000), (Outcome::NoMatch, 2000)];
     assert_eq!(values_after(cleared), [r#""b""#], "kept its first value");
+}
+
+fn cleared() -> Results {
+    let mut hunt = hunt(Settle::USUAL, true);
+    for (outcome, now_s) in [(yes(), 1), (Outcome::NoMatch, 1000), (Outcome::NoMatch, 2000)] {
+        answer(&mut hunt, outcome, at(now_s, -9000));
+    }
+    hunt
+}
+
+#[test]
+fn a_cleared_host_that_is_asked_anew_gets_a_second_row_and_its_first_stays_cleared() {
+    for present in [TILL, AgentId(5)] {
+        let mut hunt = cleared();
+        match present {
+            TILL => revise(&mut hunt, "has(skimmer)"),
+            _ => {
+                follow(&mut hunt, Followed { successors: vec![(TILL, present)], ..<_>::default() })
+            }
+        };
+        hunt.take(present, Outcome::Failed("an archive is damaged".into()), at(3000, -9000));
+        save(&mut hunt);
+        let batch = hunt.next_batch();
+        for now_s in [4000, 5000] {
+            hunt.take(present, Outcome::Match(Sent::Text("7".into()), None), at(now_s, -9000));
+            assert_eq!((save(&mut hunt), hunt.row_count()), ([1, 0, 0, 0], 2));
+        }
+        let states = [hunt.present(TILL, 0).1, hunt.present(present, batch).1];
+        assert_eq!(states, [RowState::Cleared, RowState::Matched]);
+        assert_eq!(Vec::from_iter(hunt.texts.counts()), [(1, "7")]);
+    }
+}
+
+#[test]
+fn no_match_is_signed_under_a_wider_question_than_the_hunt_shows() {
+    for (expression, is_signed) in [("has(skimmer)", true), ("has(skimmer) || bad", false)] {
+        let mut hunt = cleared();
+        revise(&mut hunt, expression);
+        let ask = hunt.ask(TILL, STARTED_S, tallyproof_hunts::Spell::All).unwrap();
+        assert_eq!(ask.wants_signature, is_signed);
+    }
+}
+
+#[test]
+fn a_no_stands_only_if_the_querier_that_saved_it_believed_no_older_agent_than_is_needed() {
+    let (old, new) = ([0, 3, 0], [0, 3, 1]);
+    for (oldest_believed, needed, counts) in [
+        (None, old, [0, 1, 0, 0]),
+        (None, new, [0, 0, 0, 1]),
+        (Some(new), new, [0, 1, 0, 0]),
+        (Some(new), [0, 4, 0], [0, 0, 0, 1]),
+    ] {
+        let mut hunt = hunt(Settle::WhileOpen, false);
+        hunt.add(Batch { not_matched: [0].into(), oldest_believed, ..hunt.empty_batch(0) });
+        hunt.believe_only(needed);
+        assert_eq!((hunt.is_done(), save(&mut hunt)), (counts[3] == 0, counts));
+
+        hunt.add(Batch {
+            not_matched: [0].into(),
+            oldest_believed: Some(needed),
+            ..hunt.empty_batch(0)
+        });
+        hunt.believe_only(needed);
+        assert!(hunt.is_done());
+    }
+    let mut hunt = cleared();
+    hunt.believe_only(new);
+    assert_eq!((save(&mut hunt), hunt.row_count()), ([1, 0, 0, 0], 1));
+}
+
+#[test]
+fn a_no_that_was_on_its_way_when_the_indicators_changed_does_not_count() {
+    let mut hunt = hunt(Settle::USUAL, true);
+    let (expression, lists) = (hunt.terms.expression.clone(), Vec::new());
+    let revised = Some(Revised { expression, lists, tags: vec![[1; 4]] });
+    follow(&mut hunt, Followed { revised, ..<_>::default() });
+    assert_eq!(answer(&mut hunt, Outcome::NoMatch, at(0, -9000)), [0, 0, 0, 1]);
+    assert_eq!(answer(&mut hunt, Outcome::NoMatch, at(60, -9000)), [0, 1, 0, 0]);
 }

@@ -382,6 +382,92 @@ fn a_hunt_until_no_follows_its_lists_a_renamed_match_and_a_new_host() {
 }
 
 #[test]
+fn a_cleared_host_that_matches_a_revised_list_is_told_of_again_with_a_row_that_verifies() {
+    let rig = Rig::start(3, 1, 2);
+    let publish = |entries: &[&str]| {
+        let list = json!({"kind": "text", "entries": entries});
+        rig.client.put("/v1/lists/bad", &list).unwrap().success().unwrap();
+    };
+    ["h0", "h1"].iter().for_each(|it| rig.set_facts(it, json!({"jar": "v14"})));
+    eventually("the agents have read that", || rig.ask("jar == 'v14'").1["count"] == 2);
+    publish(&["v14"]);
+    let hunt =
+        json!({"where": "jar in lists.bad", "select": "jar", "until_no": true, "settle_s": 1});
+    assert_eq!(put(&rig.client, "fix", hunt).0, 200);
+    await_field(&rig, "fix", "matched", 2);
+    rig.set_facts("h0", json!({"jar": "v15"}));
+    await_field(&rig, "fix", "cleared", 1);
+    publish(&["v14", "v15"]);
+    assert_eq!(await_field(&rig, "fix", "matched", 2)["ever_matched"], 3);
+    let with = |value| rig.run(&["hunt", "show", "fix", "--value", value]);
+    assert_eq!([with("v14"), with("v15")], ["h1", "h0"]);
+    assert_eq!(verified_rows(&rig, "fix"), json!({"h0": "matched", "h1": "matched"}));
+    assert!(rig.run(&["verify", "rows.jsonl", "--fleet", "fleet.json"]).contains("2 hosts signed"));
+    rig.run(&["report", "--hunt", "fix", "--output", "report.html"]);
+    assert!(rig.run(&["verify", "report.html"]).starts_with("Valid report: 1 hunt"));
+}
+
+#[test]
+fn a_hunt_until_no_asks_about_a_kind_that_its_advisorys_publisher_adds_and_nobody_else_may() {
+    let rig = Rig::start(3, 1, 1);
+    let [ann, bob] = ["ann", "bob"].map(|it| rig.client_for(it, &["--role", "analyst"]));
+    let addresses = json!({"kind": "addresses", "entries": ["192.0.2.7"]});
+    ann.put("/v1/lists/aa27", &addresses).unwrap().success().unwrap();
+    let tests = rig.get("/v1/lists/aa27")["where"].take();
+    // These hosts have no recorder, so the question is made to match anyway.
+    for (name, length) in [("short", 1), ("long", 670)] {
+        let question = format!("patch != '{}' || {}", "x".repeat(length), tests.as_str().unwrap());
+        rig.run(&[
+            "hunt",
+            "start",
+            name,
+            &question,
+            "--until-no",
+            "--settle",
+            "1s",
+            "--since",
+            "1m",
+        ]);
+        await_field(&rig, name, "matched", 1);
+    }
+    let list = json!({"kind": "domains", "entries": ["evil.example"]});
+    let revision = json!({"lists": [{"name": "aa27_domains", "list": list}]});
+    let statuses = [bob, ann].map(|it| it.put("/v1/lists/aa27/family", &revision).unwrap().status);
+    assert_eq!(statuses, [403, 201]);
+    eventually("one asks more, and the other says that it cannot", || {
+        let [short, long] = ["short", "long"].map(|it| rig.get(&format!("/v1/hunts/{it}")));
+        short["lists"][1]["name"] == "aa27_domains"
+            && short["asks"].as_str().is_some_and(|it| it.contains("in lists.aa27_domains"))
+            && long["warnings"].to_string().contains("does not fit")
+    });
+    rig.run(&["report", "--hunt", "short", "--output", "report.html"]);
+    assert!(rig.run(&["verify", "report.html"]).starts_with("Valid report: 1 hunt"));
+}
+
+#[test]
+fn a_hunt_until_no_goes_by_an_indicator_that_was_published_after_it_began() {
+    let rig = Rig::start(3, 1, 2);
+    let publish = |name: &str| {
+        let rule = format!(r#"rule It {{ strings: $a = "{name}" condition: $a }}"#);
+        let route = format!("/v1/indicators/{name}");
+        rig.client.put(&route, &json!({ "yara": rule })).unwrap().success().unwrap();
+    };
+    fs::write(rig.path("h0/files/update"), "skimmer").unwrap();
+    fs::write(rig.path("h1/files/update"), "dropper").unwrap();
+    rig.run(&["hunt", "start", "named", "indicators.skimmer", "--until-no", "--settle", "1s"]);
+    publish("skimmer");
+    await_field(&rig, "named", "matched", 1);
+    await_field(&rig, "named", "not_matched", 1);
+
+    let question = "indicator_scans.exists(name, indicator_scans[name].state != 'clean')";
+    rig.run(&["hunt", "start", "any", question, "--until-no", "--settle", "1s"]);
+    await_field(&rig, "any", "matched", 1);
+    await_field(&rig, "any", "not_matched", 1);
+    publish("dropper");
+    await_field(&rig, "any", "matched", 2);
+}
+
+#[test]
 fn a_restart_does_not_clear_a_host_whose_skimmer_has_yet_to_start_again() {
     let mut rig = Rig::start(3, 1, 1);
     rig.set_facts("h0", json!({"skimmer": true}));

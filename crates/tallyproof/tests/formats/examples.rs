@@ -4,7 +4,7 @@ use std::any::type_name;
 use std::collections::BTreeMap;
 
 use serde::de::value::{Error, U32Deserializer};
-use serde::de::{self, DeserializeSeed, EnumAccess, SeqAccess, VariantAccess, Visitor};
+use serde::de::{self, DeserializeSeed, EnumAccess, MapAccess, SeqAccess, VariantAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 
 #[derive(Default)]
@@ -182,6 +182,11 @@ impl Deserializer<'static> for &mut Maker<'_> {
         value
     }
 
+    fn deserialize_map<V: Visitor<'static>>(self, visitor: V) -> Result<V::Value, Error> {
+        let left = usize::from(self.is_filled);
+        visitor.visit_map(Fields { maker: self, left, names: &[] })
+    }
+
     fn deserialize_any<V: Visitor<'static>>(self, _: V) -> Result<V::Value, Error> {
         let name = type_name::<V::Value>();
         Err(de::Error::custom(format!("teach `Maker` to make a {name}, or use `Examples::given`")))
@@ -189,7 +194,7 @@ impl Deserializer<'static> for &mut Maker<'_> {
 
     serde::forward_to_deserialize_any! {
         <W: Visitor<'static>>
-        i8 i16 i32 i64 i128 f32 char unit unit_struct tuple_struct map identifier ignored_any
+        i8 i16 i32 i64 i128 f32 char unit unit_struct tuple_struct identifier ignored_any
     }
 }
 
@@ -213,6 +218,21 @@ impl SeqAccess<'static> for Fields<'_, '_> {
             return seed.deserialize(empty).map(Some).map_err(de::Error::custom);
         }
         self.maker.field(seed).map(Some)
+    }
+}
+
+impl MapAccess<'static> for Fields<'_, '_> {
+    type Error = Error;
+
+    fn next_key_seed<S: DeserializeSeed<'static>>(
+        &mut self,
+        seed: S,
+    ) -> Result<Option<S::Value>, Error> {
+        self.next_element_seed(seed)
+    }
+
+    fn next_value_seed<S: DeserializeSeed<'static>>(&mut self, seed: S) -> Result<S::Value, Error> {
+        self.maker.field(seed)
     }
 }
 

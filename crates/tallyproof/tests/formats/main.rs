@@ -3,6 +3,7 @@
 
 mod datagrams;
 mod examples;
+mod hunts;
 mod records;
 mod samples;
 

@@ -61,7 +61,8 @@ def verify_rows(rows: Iterable[Row | Json], fleet: Json | Registry, fleet_key: s
     registry = Registry.read(fleet)
     require(isinstance(registry, Whole), "a hunt's rows need the whole registry, and not an extract")
     trusted = registry.trusted_key(fleet_key)
-    hosts: set[tuple[str, object]] = set()
+    states: dict[tuple[str, object], str] = {}
+    unsigned = 0
     signers: list[str] = []
     terms: Json = {}
     for number, given in enumerate(rows, 1):
@@ -70,18 +71,20 @@ def verify_rows(rows: Iterable[Row | Json], fleet: Json | Registry, fleet_key: s
                 row = msgspec.convert(given, Row)
                 # A name may have been revoked, and given to another machine.
                 machine = row.host, row.proof and row.proof["agent"]
-                require(machine not in hosts, f"it is a second one for {row.host!r}")
-                hosts.add(machine)
+                earlier, states[machine] = states.get(machine), row.state
+                require(earlier in (None, "cleared"), f"it is a second one for {row.host!r}")
+                unsigned += row.proof is None
                 if row.proof is not None:
                     check_proof(row, row.proof, registry)
                     terms = terms or row.proof["hunt"]
                     require(terms == row.proof["hunt"] | {"lists": terms["lists"]}, "it is from another hunt")
                     started_at = datetime.fromtimestamp(terms["started_s"], UTC)
-                    signers.append(row.host)
+                    if earlier is None:
+                        signers.append(row.host)
         except (Rejected, msgspec.ValidationError) as reason:
             raise Rejected(f"row {number}: {reason}") from reason
     require(signers, "no row is signed")
-    return CheckedRows(terms["where"], terms["select"], started_at, tuple(signers), len(hosts) - len(signers), trusted)
+    return CheckedRows(terms["where"], terms["select"], started_at, tuple(signers), unsigned, trusted)
 
 
 def check_proof(row: Row, proof: Json, registry: Registry) -> None:

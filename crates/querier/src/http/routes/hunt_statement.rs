@@ -1,5 +1,6 @@
 //! A hunt's results under the fleet key's signature, for a report.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use axum::extract::State;
@@ -118,6 +119,10 @@ fn findings(
             has_ended: state != RowState::Matched,
         }));
     }
+    // A host is listed once, with the last match that it signed.
+    let last: HashMap<_, _> = signed.iter().enumerate().map(|(at, it)| (it.agent, at)).collect();
+    let signed = signed.into_iter().enumerate().filter(|(at, it)| last[&it.agent] == *at);
+    let signed = signed.map(|it| it.1).collect();
     let rarest = values.into_iter().map(|it| it.counted).collect();
     Ok(Findings { rarest, values: total as u64, signed })
 }

@@ -266,8 +266,8 @@ pub async fn hosts(
             let find = move || {
                 let (mut matches, mut hosts) =
                     (Matches::new(ledger, Arc::clone(&loaded), &which)?, Hosts::new());
-                while let Some((found, _)) = matches.next_match()? {
-                    let (agent, state) = loaded.results().present(found.agent);
+                while let Some((found, (batch, _))) = matches.next_match()? {
+                    let (agent, state) = loaded.results().present(found.agent, batch);
                     hosts.extend((state == RowState::Matched).then_some(agent.0));
                 }
                 Ok::<_, Refusal>(hosts)

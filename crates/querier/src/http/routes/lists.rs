@@ -13,8 +13,9 @@ use tallyproof_api::lists::{
 };
 use tallyproof_api::token::{Role, Token};
 use tallyproof_ledger::Ledger;
+use tallyproof_monitors::family::{self, Follower};
+use tallyproof_monitors::owners;
 use tallyproof_monitors::stored::{DEFINITIONS, Definition};
-use tallyproof_monitors::{family, owners};
 use tallyproof_published::lists;
 use tallyproof_question::Question;
 use tallyproof_question::list::ListKind;
@@ -182,7 +183,7 @@ async fn withdraw_all(
     Ok(StatusCode::NO_CONTENT)
 }
 
-/// Changing a list changes each monitor and named question that reads it. That can silence them, or
+/// Changing a list changes each monitor, following hunt and named question that reads it. That can silence them, or
 /// make them spell out a sensitive fact, so it takes the rights that rewording them does. A list's
 /// owner needs only the right to the facts. A list that a restore has lost has readers, but no owner.
 fn check_change(
@@ -192,18 +193,27 @@ fn check_change(
     owner: Option<&str>,
 ) -> Result<(), Refusal> {
     let lists = lists::all(ledger)?;
-    let monitors = tables::all(ledger, DEFINITIONS)?.into_iter().flat_map(|it: Definition| {
-        // A new list of a family that a monitor follows is for whoever owns the others.
+    let questions_of = |reader: String, may_reword: bool, follower: Follower| {
+        // A new list of a family that it follows is for whoever owns the others.
         let extends_own =
-            owner.is_none() && family::kin_of(name, &it, &lists).any(|it| by.is(&it.owner));
-        let may_reword = extends_own || owners::check_change(by, &it).is_ok();
-        let questions = family::questions_with(&it, &lists, name).into_iter();
-        questions.map(move |question| (format!("the monitor {}", it.name), may_reword, question))
+            owner.is_none() && family::kin_of(name, follower, &lists).any(|it| by.is(&it.owner));
+        let questions = family::questions_with(follower, &lists, name).into_iter();
+        Vec::from_iter(questions.map(|it| (reader.clone(), extends_own || may_reword, it)))
+    };
+    let monitors = tables::all(ledger, DEFINITIONS)?.into_iter().flat_map(|it: Definition| {
+        let may_reword = owners::check_change(by, &it).is_ok();
+        questions_of(format!("the monitor {}", it.name), may_reword, it.follower())
+    });
+    let mut hunts = tallyproof_hunting::stored::Definition::all(ledger)?;
+    hunts.retain(|it| it.closed.is_none() && it.patience.until_no);
+    let hunts = hunts.into_iter().flat_map(|mut it| {
+        it.note_families(&lists);
+        questions_of(format!("the hunt {}", it.name), by.may_act_for(&it.started_by), it.follower())
     });
     let named = tables::all(ledger, tables::QUESTIONS)?.into_iter().map(|it: NamedQuestion| {
         (format!("the question {}", it.name), by.may_act_for(&it.named_by), it.expression)
     });
-    for (reader, may_reword, expression) in monitors.chain(named) {
+    for (reader, may_reword, expression) in monitors.chain(hunts).chain(named) {
         let question = expression.contains("lists").then(|| Question::compile(&expression).ok());
         let Some(question) = question.flatten().filter(|it| it.lists().contains(&name.into()))
         else {

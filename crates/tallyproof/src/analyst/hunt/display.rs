@@ -42,6 +42,7 @@ pub fn hunt(hunt: &Hunt) -> Vec<String> {
     let mut about =
         vec![format!("{name}: started by {started_by} at {}, {state}", time(*started_at))];
     about.push(format!("where  {expression}"));
+    about.extend(hunt.asks.iter().map(|it| format!("asks   {it}")));
     about.extend(select.iter().map(|it| format!("select {it}")));
     about.extend(since_s.map(|it| format!("since  {} before it started", period::as_typed(it))));
     about.extend(hunt.summary.settle_s.map(|it| format!("settle {}", period::as_typed(it))));

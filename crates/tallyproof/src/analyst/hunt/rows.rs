@@ -1,6 +1,6 @@
 //! A hunt's rows: exporting them, and checking their signatures offline.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Write};
 use std::path::Path;
@@ -11,7 +11,7 @@ use tallyproof_api::client::Client;
 use tallyproof_api::figures::{number, plural};
 use tallyproof_api::hunts::Hunt;
 use tallyproof_files as files;
-use tallyproof_hunts::{Row, Terms};
+use tallyproof_hunts::{Row, RowState, Terms};
 use tallyproof_registry::{Bytes, Registry};
 
 use crate::analyst::terminal::{DIM, GREEN, YELLOW, harmless, paint, with_progress, wrap};
@@ -78,23 +78,27 @@ pub fn are_in(file: &Path) -> bool {
 }
 
 pub fn verify(file: &Path, registry: &Registry, fleet_key: Bytes<32>) -> Result<Proven> {
-    let (mut hunt, mut signed, mut hosts) = (None, Vec::new(), HashSet::new());
+    let (mut hunt, mut signed, mut hosts) = (None, Vec::new(), HashMap::new());
+    let mut unsigned = 0;
     for (number, row) in
         (1..).zip(serde_json::Deserializer::from_reader(open(file)?).into_iter::<Row>())
     {
         let row = row.with_context(|| format!("cannot read row {number}"))?;
         // A name may have been revoked, and given to another machine.
         let machine = (row.host.clone(), row.proof.as_ref().map(|it| it.agent));
-        ensure!(hosts.insert(machine), "row {number} is a second one for {:?}", row.host);
+        let earlier = hosts.insert(machine, row.state);
+        let may_match_anew = earlier.is_none_or(|it| it == RowState::Cleared);
+        ensure!(may_match_anew, "row {number} is a second one for {:?}", row.host);
         if let Some(terms) = row.verify(registry).map_err(|it| anyhow!("row {number}: {it}"))? {
             ensure!(
                 hunt.get_or_insert_with(|| terms.clone()).is_same_hunt(terms),
                 "row {number} is from another hunt"
             );
-            signed.push(row.host);
+            signed.extend(earlier.is_none().then_some(row.host));
+        } else {
+            unsigned += 1;
         }
     }
-    let unsigned = (hosts.len() - signed.len()) as u64;
     Ok(Proven { hunt: hunt.context("no row is signed")?, signed, unsigned, fleet_key })
 }
 
