@@ -22,9 +22,7 @@ Answers do not wait for this. Nor does the record of earlier matches, which is w
 
 For the second, a follower now refuses an append that has a later term at a place which it has applied. No single history has one.
 
-## What is left
-
-Applying is not synced by itself. If the last disks with a change also lose power before their next write, they have it only in their logs again.
+At first, applying was not synced, so a power cut could leave a change only in the logs again. [Now it is](bugs/r4-applying-was-not-synced.md).
 
 ## Who is elected from a lossy site
 

@@ -19,4 +19,6 @@ Denying an ID only when all five disks lack it would mend the 404 alone, and wou
 
 **Second fix.** A process that a checkpointing tool restores may have a clock that ran on. But it is a new process to the kernel, and CRIU [cannot give it the old time of birth](https://github.com/checkpoint-restore/criu/issues/2504). So before a querier acts on a message, it compares that time with the one in its memory, unless it did so in the last 0.1 s. A difference begins a survey. The test is `nor_do_those_that_were_restored_into_new_processes_on_a_clock_that_ran_on`, which alters the remembered time. No real checkpoint was tried. It costs up to ten reads of `/proc/self/stat` a second.
 
+**Third fix.** [Messages are numbered](r4-resumed-on-a-clock-that-ran-on.md), so what follows holds only if no peer in reach has heard the querier since its snapshot.
+
 **Still open, as is J2.** A whole machine may be resumed under a hypervisor that advances its raw clock, or with peers in reach that all lost as much time. Its memory, its disk and every message that it gets are then those of a machine that was only paused. In that case it must vote, or no three of five could carry on, so it votes in this one too. Only four of five for each commit would be safe, and then two queriers down would stop all saving. Likewise only a search of all five disks would prevent the 404, and then one querier down would make every unknown ID a 503. `a_querier_that_nothing_shows_to_be_resumed_loses_no_change` and the test after it are expected to fail.

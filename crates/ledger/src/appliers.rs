@@ -1,4 +1,4 @@
-//! A change is confirmed only once a majority has applied it.
+//! A change is confirmed only once a majority has applied it, and synced that.
 //!
 //! In a log, a change that a resumed majority has forgotten looks like one that was never committed, and
 //! the next leader overwrites it. A disk that has applied it stays out instead: see [`crate::kinship`].
@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use openraft::LogIdOptionExt;
 use openraft::rt::WatchReceiver;
 use tokio::sync::Mutex;
@@ -35,8 +35,14 @@ impl Appliers {
 
 /// For the leader, which has applied it.
 pub async fn await_majority(node: &Node, raft: &Raft, term: LeaderId, change: Revision) {
-    let each = node.config.others().map(|peer| await_peer(node, raft, peer, term, change));
-    FuturesUnordered::from_iter(each).take(node.config.majority() - 1).count().await;
+    let own = async {
+        while await_here(node, change).await.is_err() {
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+    };
+    let peers = node.config.others().map(|it| await_peer(node, raft, it, term, change).boxed());
+    let all = FuturesUnordered::from_iter(peers.chain([own.boxed()]));
+    all.take(node.config.majority()).count().await;
 }
 
 async fn await_peer(node: &Node, raft: &Raft, peer: NodeId, term: LeaderId, change: Revision) {
@@ -64,9 +70,10 @@ async fn await_peer(node: &Node, raft: &Raft, peer: NodeId, term: LeaderId, chan
     }
 }
 
-/// The peer's side.
+/// Waits until no power cut can leave the change only in this querier's log.
 pub async fn await_here(node: &Node, change: Revision) -> Result<(), Unavailable> {
-    let wait = node.raft()?.wait(Some(LEASE));
+    let (store, wait) = (node.store()?, node.raft()?.wait(Some(LEASE)));
     let applied = wait.applied_index_at_least(Some(change), "a change").await;
-    applied.map(drop).map_err(|_| Unavailable::new("this querier is catching up"))
+    applied.map_err(|_| Unavailable::new("this querier is catching up"))?;
+    store.sync_applied(change).await.map_err(Unavailable::new)
 }

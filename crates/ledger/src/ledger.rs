@@ -88,7 +88,13 @@ impl Ledger {
     /// What a snapshot of this process would hold.
     #[cfg(feature = "test-hooks")]
     pub fn memory(&self) -> crate::peers::ages::Memory {
-        crate::peers::ages::Memory::of(self.node.peers.ages.run, self.node.peers.ages.own())
+        self.node.peers.ages.memory()
+    }
+
+    /// How much of the log would still be applied after a power cut.
+    #[cfg(feature = "test-hooks")]
+    pub fn applied_on_disk(&self) -> Revision {
+        self.node.store().map_or(0, |store| store.applied_on_disk())
     }
 
     /// Acts as if a write had just found the disk full.

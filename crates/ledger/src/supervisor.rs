@@ -96,8 +96,9 @@ async fn run_with_reopening(node: &Arc<Node>, mut opened: Result<Arc<Store>, Fau
             Ok(store) => tokio::select! {
                 fault = run_until_fault(node, store, memory) => fault,
                 () = lost_time(node) => {
-                    let reason = "this querier's clock has stood still, or its process is a new one, so it may \
-                                  have been resumed from a snapshot; it is asking the others what it has missed";
+                    let reason = "this querier's clock has stood still, its process is a new one, or it has \
+                                  forgotten messages that it sent, so it may have been resumed from a snapshot; \
+                                  it is asking the others what it has missed";
                     tracing::warn!("{reason}");
                     withdraw(node, reason.into()).await;
                     node.peers.ages.has_lost_time.send_replace(false);

@@ -6,8 +6,10 @@
 //! a survey, as after a restart. A delayed message only gives a lower bound, and a process that is
 //! merely stopped goes on ageing, so neither raises the alarm.
 //!
-//! A checkpointing tool may restore the memory on a clock that ran on. It does so in a new process,
-//! which shows in the time of birth that the kernel gives.
+//! The memory may be restored on a clock that ran on. So messages are numbered too, and each has the
+//! highest number that its sender has had from its receiver. A querier that is shown a number which it
+//! has yet to use has forgotten using it. And a checkpointing tool restores into a new process, which
+//! shows in the time of birth that the kernel gives.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -27,8 +29,11 @@ const LEAST_LOSS: Duration = Duration::from_secs(2);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A peer's clock may run this much slower than ours.
 const SLOWEST_RATE: f64 = 0.99;
-/// The sender's run, which tells this from the end of a message, and the two ages.
+/// The sender's run, which tells a stamp from the end of a message, and two numbers. The stamp of the
+/// ages comes last, where releases that send no other look for it.
 const STAMP_BYTES: usize = 32;
+/// Other peers may have had higher numbers than the first to show one, and need raise no second alarm.
+const SKIPPED_NUMBERS: u64 = 1 << 32;
 
 /// What a process knows of itself.
 #[derive(Clone, Copy, Debug)]
@@ -37,11 +42,13 @@ pub struct Memory {
     pub age: Duration,
     /// When it began, in the kernel's ticks since the boot.
     pub born: Option<u64>,
+    /// The number of its last message.
+    pub sent: u64,
 }
 
 impl Memory {
-    pub(crate) fn of(run: u128, age: Duration) -> Self {
-        Self { run, age, born: birth() }
+    pub(crate) fn fresh() -> Self {
+        Self { run: rand::random(), age: Duration::ZERO, born: birth(), sent: 0 }
     }
 }
 
@@ -58,8 +65,15 @@ struct Known {
     born: Option<u64>,
     /// When `born` was last compared.
     looked_at: Duration,
-    /// With each peer's run.
-    peers: BTreeMap<NodeId, (u128, Reading)>,
+    sent: u64,
+    peers: BTreeMap<NodeId, Heard>,
+}
+
+/// The most that one run of a peer has said of itself.
+struct Heard {
+    run: u128,
+    age: Reading,
+    sent: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -87,44 +101,62 @@ impl Known {
         birth().is_some_and(|now| self.born.replace(now).is_some_and(|before| before != now))
     }
 
-    fn least_age(&self, peer: &Machine) -> Duration {
-        let reading = self.peers.get(&peer.id).filter(|(run, _)| *run == peer.run);
-        reading.map_or(Duration::ZERO, |(_, it)| it.at_rate(SLOWEST_RATE))
+    /// The least that its age and the number of its last message can be.
+    fn least(&self, peer: &Machine) -> (Duration, u64) {
+        let heard = self.peers.get(&peer.id).filter(|it| it.run == peer.run);
+        heard.map_or((Duration::ZERO, 0), |it| (it.age.at_rate(SLOWEST_RATE), it.sent))
     }
 }
 
 impl Ages {
-    pub fn new(Memory { run, age, born }: Memory) -> Self {
+    pub fn new(Memory { run, age, born, sent }: Memory) -> Self {
         let known = Known {
             own: Reading::now(age),
             born,
             looked_at: Duration::ZERO,
+            sent,
             peers: BTreeMap::new(),
         };
         Self { run, known: known.into(), has_lost_time: watch::Sender::new(false) }
     }
 
-    pub fn own(&self) -> Duration {
-        self.known().own.at_rate(1.0)
+    #[cfg(feature = "test-hooks")]
+    pub fn memory(&self) -> Memory {
+        let known = self.known();
+        Memory { run: self.run, age: known.own.at_rate(1.0), born: known.born, sent: known.sent }
     }
 
     pub fn stamp(&self, frame: &mut Vec<u8>, to: &Machine) {
-        frame.put_u128(self.run);
-        frame.put_u64(self.own().as_millis() as u64);
-        frame.put_u64(self.known().least_age(to).as_millis() as u64);
+        let mut known = self.known();
+        known.sent = known.sent.saturating_add(1);
+        let (age, sent) = known.least(to);
+        let ages = [known.own.at_rate(1.0), age].map(|it| it.as_millis() as u64);
+        for [ours, theirs] in [[known.sent, sent], ages] {
+            frame.put_u128(self.run);
+            frame.put_u64(ours);
+            frame.put_u64(theirs);
+        }
     }
 
     /// Fails if the message must not be acted on.
     pub fn check(&self, frame: &[u8], from: &Machine) -> io::Result<()> {
-        let stamp = frame.last_chunk::<STAMP_BYTES>();
+        let mut stamps = frame.rchunks_exact(STAMP_BYTES).map_while(|stamp| {
+            let mut numbers = stamp.strip_prefix(&from.run.to_be_bytes())?;
+            Some([(); 2].map(|()| numbers.get_u64()))
+        });
         let mut known = self.known();
         if known.is_in_a_new_process() {
             self.has_lost_time.send_replace(true);
         }
-        if let Some(mut ages) = stamp.and_then(|it| it.strip_prefix(&from.run.to_be_bytes())) {
-            let [theirs, ours] = [(); 2].map(|()| Duration::from_millis(ages.get_u64()));
-            let theirs = Reading::now(theirs.max(known.least_age(from)));
-            known.peers.insert(from.id, (from.run, theirs));
+        if let Some([theirs, ours]) = stamps.next().map(|it| it.map(Duration::from_millis)) {
+            let [their_number, our_number] = stamps.next().unwrap_or_default();
+            let (age, sent) = known.least(from);
+            let (age, sent) = (Reading::now(age.max(theirs)), sent.max(their_number));
+            known.peers.insert(from.id, Heard { run: from.run, age, sent });
+            if our_number > known.sent {
+                known.sent = our_number.saturating_add(SKIPPED_NUMBERS);
+                self.has_lost_time.send_replace(true);
+            }
             if ours > known.own.at_rate(1.0) + LEAST_LOSS {
                 known.own = Reading::now(ours);
                 self.has_lost_time.send_replace(true);

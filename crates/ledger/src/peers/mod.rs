@@ -73,7 +73,7 @@ pub struct Peers {
 impl Peers {
     pub fn new(config: Config) -> Peers {
         let (known, roster_on_disk, idle) = Default::default();
-        let memory = ages::Memory::of(rand::random(), Duration::ZERO);
+        let memory = ages::Memory::fresh();
         #[cfg(feature = "test-hooks")]
         let memory = config.memory.unwrap_or(memory);
         let links = Links::new(config.id, config.others()).into();

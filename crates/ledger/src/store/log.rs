@@ -14,6 +14,7 @@ use tokio::sync::{mpsc, oneshot};
 use super::extents::Extents;
 use super::keys::{self, ENTRY};
 use super::{Fault, OldLog, STALL, Store, decode, encode};
+use crate::Revision;
 use crate::consensus::{Entry, LogId, Types, Vote, size_bytes};
 
 const MAX_QUEUED_JOBS: usize = 256;
@@ -43,6 +44,10 @@ pub(super) struct Tail {
     /// When each of the last few writes ended, and how long it took with its sync.
     last_writes: [Option<(Instant, Duration)>; 3],
     pub(super) applying_since: Option<Instant>,
+    /// The last entry that was applied since the store was opened, and the last of those that a sync covered.
+    pub(super) applied: Revision,
+    applied_on_disk: Revision,
+    jobs: Option<mpsc::WeakSender<Job>>,
 }
 
 type Write = dyn FnOnce(&Store) -> Result<(), Fault> + Send;
@@ -55,13 +60,14 @@ struct Job {
 impl Log {
     pub fn start(store: Arc<Store>) -> Log {
         let (jobs, queue) = mpsc::channel(MAX_QUEUED_JOBS);
+        store.tail().jobs = Some(jobs.downgrade());
         let writer = store.clone();
         std::thread::spawn(move || write_jobs(&writer, queue));
         Log { store, jobs }
     }
 
     async fn submit(&self, job: Job) -> io::Result<()> {
-        self.jobs.send(job).await.map_err(|_| io::Error::other("the log's writer has stopped"))
+        self.jobs.send(job).await.map_err(|_| stopped())
     }
 
     async fn write(
@@ -80,6 +86,10 @@ impl Log {
     async fn read(&self, indexes: Range<u64>, max_bytes: usize) -> io::Result<Vec<Entry>> {
         Ok(self.store.run(move |store| store.entries(indexes, max_bytes)).await?)
     }
+}
+
+fn stopped() -> io::Error {
+    io::Error::other("the log's writer has stopped")
 }
 
 /// Jobs that queued up during one fsync share the next.
@@ -185,6 +195,21 @@ impl Store {
         self.tail().synced
     }
 
+    /// After a power cut, at least this much of the log is still applied.
+    pub fn applied_on_disk(&self) -> Revision {
+        self.tail().applied_on_disk
+    }
+
+    /// For an entry that has been applied. It shares the log's next sync, unless one has covered it.
+    pub async fn sync_applied(self: &Arc<Self>, entry: Revision) -> io::Result<()> {
+        if self.applied_on_disk() >= entry {
+            return Ok(());
+        }
+        let jobs = self.tail().jobs.as_ref().and_then(mpsc::WeakSender::upgrade);
+        let log = Log { store: self.clone(), jobs: jobs.ok_or_else(stopped)? };
+        log.write(|_| Ok(())).await
+    }
+
     /// Whether a read or a write has been under way for longer than any working disk takes.
     pub fn is_stalled(&self) -> bool {
         let Tail { writing_since, applying_since, .. } = *self.tail();
@@ -232,9 +257,10 @@ impl Store {
     }
 
     fn sync_log(&self) -> Result<(), Fault> {
+        let applied = self.tail().applied;
         self.sync_and_mark()?;
         let mut tail = self.tail();
-        tail.synced = tail.written;
+        (tail.synced, tail.applied_on_disk) = (tail.written, applied);
         Ok(())
     }
 

@@ -65,7 +65,8 @@ impl RaftStateMachine<Types> for Machine {
         Ok((head.applied, head.membership))
     }
 
-    /// No fsync is needed: the entry is in the log, and is applied again if this write is lost.
+    /// No fsync is needed: the entry is in the log, and is applied again if this write is lost. Only
+    /// [`crate::appliers`] waits for one.
     async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
     where
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
@@ -148,6 +149,7 @@ impl Store {
         }
         batch.insert(&self.state, keys::HEAD, encode(&head));
         self.commit(batch)?;
+        self.tail().applied = entry.log_id.index;
         // A scan for the tables' revisions would step over every one that they have lately had.
         if let Outcome::Changed(Changed::Done(revision)) = outcome
             && let EntryPayload::Normal(Command::Change { change, .. }) = &entry.payload

@@ -1,5 +1,5 @@
 //! A querier that is resumed from a snapshot of its memory, and so votes as if it had forgotten nothing.
-//! Only two tests let its clock or its kernel give it away. The others are about what holds even so.
+//! Only three tests let its clock, its kernel or its messages give it away. The others are about what holds even so.
 
 use std::fs;
 use std::time::Duration;
@@ -98,8 +98,8 @@ async fn queriers_that_were_cut_off_while_another_was_resumed_stay_out_and_give_
     cluster.assert_all_hold(0..31).await;
 }
 
-/// Queriers 1 to 3 save answer 1 and make a change. The first `count` of them are then resumed from before
-/// that, as `as_seen` says, and the rest of the three are cut off.
+/// Queriers 1 to 3 are cut off, save answer 1 and make a change. The first `count` of them are then resumed
+/// from between those, as `as_seen` says, and the rest of the three are cut off.
 async fn resumed_from_memory(count: u64, as_seen: fn(&mut Config, Duration)) -> Cluster {
     let (resumed, holders) = [1, 2, 3].split_at(count as usize);
     let mut cluster = Cluster::new(5).await;
@@ -109,9 +109,9 @@ async fn resumed_from_memory(count: u64, as_seen: fn(&mut Config, Duration)) -> 
     resumed.iter().for_each(|id| cluster.keep_disk(*id));
     cluster.start(resumed).await;
     cluster.ready().await;
+    cluster.cuts.separate(&[1, 2, 3], &[4, 5]);
     let taken_at = std::time::Instant::now();
     let memories = Vec::from_iter(resumed.iter().map(|id| cluster.at(*id).memory()));
-    cluster.cuts.separate(&[1, 2, 3], &[4, 5]);
     cluster.save(1, 1..2).await;
     cluster.at(1).change(Change::new().put(AUDIT, "revoked", ""), long_deadline()).await.unwrap();
     cluster.stop(resumed).await;
@@ -159,6 +159,29 @@ async fn queriers_restored_into_new_processes_on_a_clock_that_ran_on_lose_no_cha
         *config.memory.as_mut().unwrap().born.as_mut().unwrap() -= 1;
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn queriers_that_were_heard_after_their_snapshots_lose_no_change_whatever_their_clocks_say() {
+    assert_nothing_is_lost(|config, since| {
+        let_the_clock_run_on(config, since);
+        // As if the snapshot were from before queriers 4 and 5 first heard it.
+        config.memory.as_mut().unwrap().sent = 0;
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_power_cut_leaves_a_confirmed_change_only_in_the_logs_of_a_majority() {
+    let cluster = Cluster::new(5).await;
+    for (at, ledger) in cluster.running() {
+        let change = Change::new().put(AUDIT, &at.to_string(), "");
+        let Ok(Changed::Done(revision)) = ledger.change(change, long_deadline()).await else {
+            panic!("the change was not made");
+        };
+        let on_disk = cluster.running().into_values().filter(|it| it.applied_on_disk() >= revision);
+        assert!(on_disk.count() >= 3, "a new leader could overwrite its last copy");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
