@@ -18,7 +18,7 @@ A request could outlive its deadline in three places.
 - **In the socket of a frozen querier,** which dated it when it woke. The kernel knows when the bytes came, but reading that needs unsafe code. So for a second after a stall, a request with no ID is dated from the stall's start. After a stall of 5 s, such requests get a 503 for that second.
 - **On its way to the leader.** The proposal now expects its subject's row, so it cannot land after a later change. Two that merely race are proposed again, and both succeed. No test holds a proposal up there.
 
-A repeat, and a request that a proxy held up, still have the same bytes as a new one. Each is applied, and is in the audit log.
+A repeat, and a request that a proxy held up, still have the same bytes as a new one. Each is applied, and is in the audit log, unless it is [a repeat over somebody else's change](bugs/r4-repeat-with-no-id.md).
 
 ## What a revoked admin made
 

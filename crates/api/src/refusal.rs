@@ -24,6 +24,8 @@ pub enum RefusalCode {
     ChangedMeanwhile,
     /// The name has just passed to another machine, so the request needs a key or a change ID.
     NameChangedHands,
+    /// The same request has just been made, and somebody else's change has followed, so it needs a change ID.
+    MayBeARepeat,
     /// The admin made tokens or webhooks that still work, so the request needs `made`.
     KeepOrEnd,
     /// Too many questions are in flight.

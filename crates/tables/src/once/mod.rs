@@ -7,6 +7,7 @@
 //! The HTTP layer runs each changing request in an [`Attempt`], and [`commit`] adds those rows.
 
 mod id;
+mod repeats;
 mod results;
 
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -21,6 +22,7 @@ use tallyproof_serving::deadlines::{change_deadline, ledger_deadline};
 use tallyproof_serving::refusal::{Ground, Refusal};
 
 pub use self::id::ChangeId;
+use self::repeats::{Asked, Recent};
 use self::results::{Outcome, Slot};
 use super::catalog::{RESULTS, SUBJECTS};
 
@@ -45,7 +47,11 @@ pub enum Success {
 /// One request to make a change.
 pub struct Attempt {
     ledger: Ledger,
-    /// A request with no ID is a change of its own, and only holds back earlier ones.
+    /// The caller's secret.
+    token: String,
+    /// The method and the URL.
+    request: String,
+    /// A request with no ID is a change of its own, unless it [may be a repeat](repeats).
     id: Option<(ChangeId, Slot)>,
     /// By then its caller has had a reply or has given up, and may have gone on to a later change.
     deadline: Instant,
@@ -72,17 +78,21 @@ struct Rows {
 }
 
 impl Attempt {
-    pub fn without_id(ledger: Ledger, changing: Changing, deadline: Instant) -> Self {
+    pub fn without_id(
+        ledger: Ledger,
+        (token, request): (String, String),
+        changing: Changing,
+        deadline: Instant,
+    ) -> Self {
         let subjects = Vec::from_iter(changing.subject.map(|it| blake3::hash(it.as_bytes())));
         let reply = (changing.repeat == Repeat::Replayed).then(|| (204, Vec::new()));
         let outcome = Outcome { reply, ..Outcome::default() };
         let state = State { subjects, outcome, ..State::default() };
-        Self { ledger, id: None, deadline, state: state.into() }
+        Self { ledger, token, request, id: None, deadline, state: state.into() }
     }
 
-    /// `token` is the caller's secret, and `request` the method and the URL.
-    pub fn with_id(self, id: ChangeId, token: &str, request: &str) -> Self {
-        Self { id: Some((id, Slot::new(id, token, request))), ..self }
+    pub fn with_id(self, id: ChangeId) -> Self {
+        Self { id: Some((id, Slot::new(id, &self.token, &self.request))), ..self }
     }
 
     /// Gives the reply of an earlier attempt, or `None` if the handler is to run. It refuses a change
@@ -160,6 +170,7 @@ impl Attempt {
 
     async fn commit(&self, mut change: Change, is_later: bool) -> Result<Changed, Refusal> {
         let subjects = if is_later { self.state().subjects.clone() } else { Vec::new() };
+        let may_undo = change.size_bytes() > 0 && !self.state().has_committed;
         for subject in &subjects {
             change = change.put(
                 SUBJECTS,
@@ -178,8 +189,8 @@ impl Attempt {
             change = slot.write(&self.ledger, change.expect(RESULTS, &slot.key, saved), outcome)?;
         }
         let changed = match self.id {
-            Some(_) => self.propose(change).await?,
-            None => self.propose_in_order(change, &subjects).await?,
+            Some(_) => self.propose(self.noted(change, &subjects, false)?).await?,
+            None => self.propose_in_order(change, &subjects, may_undo).await?,
         };
         match (changed, &self.id) {
             (Changed::Done(revision), id) => {
@@ -200,12 +211,31 @@ impl Attempt {
         Ok(changed)
     }
 
+    /// Notes this request among its subjects' recent changes. If it `may_undo` one, it must be no repeat.
+    fn noted(
+        &self,
+        change: Change,
+        subjects: &[blake3::Hash],
+        may_undo: bool,
+    ) -> Result<Change, Refusal> {
+        let sender = self.id.is_none().then_some(&*self.token);
+        let asked = Asked::new(sender, &self.request, self.state().outcome.body);
+        subjects.iter().try_fold(change, |change, subject| {
+            let recent = Recent::read(&self.ledger, subject)?;
+            if may_undo {
+                recent.check(asked)?;
+            }
+            Ok(recent.note(change, asked))
+        })
+    }
+
     /// A proposal can be held up on its way to the leader, so it expects its subjects as they are now.
     /// One that only ran at the same time as another change is proposed again.
     async fn propose_in_order(
         &self,
         change: Change,
         subjects: &[blake3::Hash],
+        may_undo: bool,
     ) -> Result<Changed, Refusal> {
         let read = || -> Result<Vec<_>, Refusal> {
             let revision = |it| Ok(self.ledger.get(SUBJECTS, &row_of(it))?.map(|it| it.revision));
@@ -215,8 +245,9 @@ impl Attempt {
         loop {
             let expect =
                 |change: Change, (it, at): (_, &_)| change.expect(SUBJECTS, &row_of(it), *at);
+            let change = self.noted(change.clone(), subjects, may_undo)?;
             let changed =
-                self.propose(subjects.iter().zip(&revisions).fold(change.clone(), expect)).await?;
+                self.propose(subjects.iter().zip(&revisions).fold(change, expect)).await?;
             if changed != Changed::Conflict || subjects.is_empty() {
                 return Ok(changed);
             }
@@ -360,7 +391,9 @@ mod tests {
     use super::*;
 
     fn attempt(ledger: &Ledger, deadline: Instant) -> Attempt {
-        Attempt::without_id(ledger.clone(), changing("PUT", "/v1/lists/a").unwrap(), deadline)
+        let (sent, changing) =
+            (("secret".into(), "PUT /v1/lists/a".into()), changing("PUT", "/v1/lists/a"));
+        Attempt::without_id(ledger.clone(), sent, changing.unwrap(), deadline)
     }
 
     #[tokio::test]
@@ -389,11 +422,8 @@ mod tests {
     async fn a_request_that_changes_nothing_uses_up_none_of_its_callers_changes() {
         let directory = tempfile::tempdir().unwrap();
         let ledger = lone_ledger(directory.path(), Change::new()).await;
-        let attempt = attempt(&ledger, Instant::now() + REPLY_WITHIN).with_id(
-            ChangeId::new(&ledger, 1, None).unwrap(),
-            "secret",
-            "PUT /v1/lists/a",
-        );
+        let attempt = attempt(&ledger, Instant::now() + REPLY_WITHIN)
+            .with_id(ChangeId::new(&ledger, 1, None).unwrap());
         let unchanged = async {
             while count_change().is_ok() {}
             attempt.finish(Some((200, Vec::new()))).await

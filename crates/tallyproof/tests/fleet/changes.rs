@@ -390,10 +390,41 @@ fn a_repeat_with_no_id_is_a_new_change_and_is_in_the_audit_log_as_one() {
     assert_eq!(done_by_admin(&rig).iter().filter(|it| it["action"] == "question.name").count(), 3);
 }
 
-/// The last request stands for a repeat of the first, or one that was held up.
 #[test]
-// Known bug (lost data): journal/callers-say-what-they-mean.md
+fn a_repeat_with_no_id_is_refused_only_if_it_would_undo_another_tokens_change() {
+    let rig = Rig::start(3, 0, 0);
+    let (admin, mut ann) = (Caller::of(&rig), Caller::of(&rig));
+    ann.config.token = rig.run(&["token", "create", "ann", "--role", "admin"]);
+    let send = |caller: &Caller, at, request: &str, entry: Option<&str>| {
+        caller.until_done(at, request, None, &entry.map(addresses).unwrap_or_default())
+    };
+    let publish = |caller, at, entry| send(caller, at, "PUT /v1/lists/a", Some(entry));
+    for caller in [&admin, &ann, &admin] {
+        assert!(publish(caller, 0, "192.0.2.1").0 < 300, "it undoes nothing");
+    }
+    assert_eq!(send(&ann, 1, "DELETE /v1/lists/a", None).0, 204);
+    let (status, refusal) = publish(&admin, 2, "192.0.2.1");
+    assert!(status == 409 && refusal.contains("may_be_a_repeat"), "{refusal}");
+    assert_eq!(publish(&admin, 2, "192.0.2.2").0, 201);
+    assert_eq!(send(&ann, 0, "DELETE /v1/lists/a", None).0, 409);
+    assert_eq!(ann.until_done(0, "DELETE /v1/lists/a", Some(&new_id(&rig)), &Value::Null).0, 204);
+}
+
+/// The second request stands for one that a proxy held up, and that its sender gave up.
+#[test]
+// Known bug (lost data): journal/bugs/r4-repeat-with-no-id.md
 #[should_panic(expected = "it undid the later change")]
+fn a_request_with_no_id_that_first_arrives_late_undoes_no_later_change() {
+    let rig = Rig::start(3, 0, 0);
+    for (id, wording) in [(Some(&*new_id(&rig)), "false"), (None, "true")] {
+        Caller::of(&rig).until_done(0, "PUT /v1/questions/q", id, &json!({ "where": wording }));
+    }
+    let wording = &rig.get("/v1/questions")["questions"][0]["where"];
+    assert_eq!(wording, "false", "it undid the later change");
+}
+
+/// The last request stands for a repeat of the first.
+#[test]
 fn a_repeat_with_no_id_undoes_no_later_change() {
     let rig = Rig::start(3, 0, 0);
     let put = |id: Option<&str>, wording| {

@@ -69,11 +69,12 @@ pub async fn make_once(
         hash(body).await?;
         return Err(held_up().into());
     }
-    let mut attempt = Attempt::without_id(app.ledger.clone(), changing, deadline + uploading);
+    let token = bearer(&parts.headers).unwrap_or_default();
+    let sent = (token.into(), format!("{} {}", parts.method, parts.uri));
+    let mut attempt = Attempt::without_id(app.ledger.clone(), sent, changing, deadline + uploading);
     if let Some(id) = parts.headers.get(CHANGE_HEADER) {
         admit(&parts, &app).await?;
-        let (id, url) = (id.to_str().unwrap_or_default().parse()?, &parts.uri);
-        attempt = attempt.with_id(id, bearer(&parts.headers)?, &format!("{} {url}", parts.method));
+        attempt = attempt.with_id(id.to_str().unwrap_or_default().parse()?);
     }
     let attempt = Arc::new(attempt);
     if let Some(earlier) = attempt.earlier_reply().await.transpose() {
