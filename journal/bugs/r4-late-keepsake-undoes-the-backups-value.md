@@ -14,4 +14,4 @@
 
 **Cost.** One more change for each such choice, during a restore.
 
-**Left.** A choice in the second during which the keepsake's edit is waiting for its version is still replaced. A relay's address is not covered.
+**Fixed since.** [A relay's address, and a choice in the second during which the keepsake's edit is waiting](r4-keepsake-undoes-a-relays-address.md).

@@ -10,6 +10,6 @@
 
 **Fix.** A notice has the later of the two times. A later date only makes a hunt wait longer for that host.
 
-**Test.** That one meets it only by chance.
+**Test.** That one meets it only by chance. `a_notice_does_not_lapse_at_once_at_a_querier_whose_clock_has_stepped_forward`, in `crates/tallyproof/tests/fleet/restore.rs`, keeps the other clocks behind.
 
 **Cost.** A fast clock delays a hunt by as much.

@@ -1,6 +1,6 @@
 # Two of the fixes of restores had costs that nobody meant
 
-**State:** partly fixed
+**State:** fixed
 
 **Found by** a model trying those fixes.
 
@@ -8,6 +8,8 @@
 
 **Cause.** Names that overflowed a keepsake counted as a loss, though they only add to a warning. A move is repeated wherever the querier now runs.
 
-**Fix.** The overflow is no loss. The second is only documented: the restore's third step now has `querier move` for that case too, which mends it in 4 s.
+**Fix.** The overflow is no loss. For the second, each querier notes where it runs, and keepsakes have that. A move stays out if the querier ran elsewhere then, and runs at the backup's address now. Going only by where it runs now was the first idea, but would have dropped a move to the address of a NAT.
 
-**Test.** None in the repository. The first takes 205 hunts.
+**Test.** `a_restore_finishes_though_hunts_had_more_first_matches_than_a_keepsake_holds`, which writes the names itself, and `a_queriers_move_comes_back_unless_it_runs_at_the_backups_address_again`, in `crates/tallyproof/tests/fleet/restored_choices.rs`.
+
+**Cost.** Each querier writes one row after most have restarted. A querier behind a NAT that is back at the backup's address still needs `querier move`.

@@ -59,7 +59,11 @@ pub enum KeeperCall {
 #[serde(tag = "reply", rename_all = "snake_case")]
 pub enum KeeperReply {
     /// The relay has the newest.
-    Current,
+    Current {
+        /// For the relay to show in its next calls. It proves how far the answers had got.
+        #[serde(default)]
+        milestone: Option<String>,
+    },
     /// This querier has none to give.
     Unchanged,
     /// The relay's is out of date, or cannot be opened.

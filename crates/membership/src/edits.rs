@@ -20,7 +20,8 @@ use tallyproof_tables::{self as tables, PENDING, once};
 use super::bars::Barred;
 use super::enrolment_request::{EnrolmentRequest, EnrolmentState, REVOKED};
 use super::registry::{Fleet, LoadedRegistry};
-use super::restore::held_edits;
+use super::restore::done_since::{self, DoneSince};
+use super::restore::held_edits::{self, AGAIN};
 use super::token_uses::Spending;
 use super::{hardware, history, keys, quarantine, relay_paths};
 
@@ -342,6 +343,16 @@ impl Edits {
         let registry = &*loaded.registry;
         let mut change = history::expect_newest(&self.ledger, registry)?;
         let joining: HashSet<_> = queued.iter().filter_map(|it| joins(&it.pending.edit)).collect();
+        // People may have chosen while a keepsake's edit was waiting.
+        let (is_regained, mut done) =
+            (|row: &Row| row.key.starts_with(AGAIN), DoneSince::default());
+        if rows.iter().any(is_regained) {
+            change = done_since::expect_no_choice(&self.ledger, change)?;
+            done = DoneSince::the_restore(&self.ledger)?;
+            for Pending { by, action, subject, .. } in queued.iter().map(|it| &it.pending) {
+                done.add(by, action, subject);
+            }
+        }
         let mut waiting = Vec::new();
         for (row, mut queued) in rows.iter().zip(queued) {
             if let Some(edit) = self.renumbered(registry, &queued) {
@@ -353,6 +364,10 @@ impl Edits {
                 queued.pending.edit = edit;
             }
             change = change.expect(PENDING, &row.key, Some(row.revision)).delete(PENDING, &row.key);
+            if is_regained(row) {
+                let Some(edit) = done.spared(registry, queued.pending.edit) else { continue };
+                queued.pending.edit = edit;
+            }
             waiting.push(queued);
         }
         // Revocations go first, so that a host cannot escape one by changing its name.

@@ -21,6 +21,7 @@ use tokio::time::{sleep, timeout};
 
 use super::edits::{Edits, Pending};
 use super::registry::Fleet;
+use super::restore::done_since::DoneSince;
 
 const LOOK_EVERY: Duration = Duration::from_secs(10);
 /// The pause between two look-ups, so a pass over 3,000 relays takes 30 s.
@@ -57,6 +58,12 @@ pub async fn record(
         None => change.delete(DNS_NAMES, &row),
     };
     tables::commit(ledger, change, "try again").await
+}
+
+/// Whether the relay with this row of [`DNS_NAMES`] was given an address or a name in what was `done`.
+pub(crate) fn was_given(done: &DoneSince, row: &str) -> bool {
+    let relay = row.rsplit_once('/').map_or(row, |it| it.0);
+    ["relay.address", "relay.move"].iter().any(|action| done.changed(action, relay))
 }
 
 /// Keeps certificates up to `version` from moving the relay back.

@@ -35,7 +35,8 @@ use tallyproof_membership::outsiders::Outsiders;
 use tallyproof_membership::presence::Presence;
 use tallyproof_membership::recovery::{Recovery, renewal::Renewal};
 use tallyproof_membership::registry::Fleet;
-use tallyproof_membership::restore::{handing_out::Keepsakes, milestones, roll_call::RollCall};
+use tallyproof_membership::restore::milestones::{self, Milestones};
+use tallyproof_membership::restore::{handing_out::Keepsakes, homes, roll_call::RollCall};
 use tallyproof_membership::rollout::Rollout;
 use tallyproof_membership::rotation::Rotator;
 use tallyproof_membership::store_list::StoreLists;
@@ -208,6 +209,8 @@ async fn serve<L: Link>(
         core.start_monitors(standing.clone(), (&sweeper, pipeline.clone()), outbound, last_copy);
     let keepsakes = Keepsakes::start(tasks, core.ledger(), core.fleet(), presence.expired.clone());
     tasks.spawn(milestones::follow(core.ledger(), keepsakes.clone()));
+    tasks.spawn(homes::follow(core.ledger(), core.fleet(), core.name(), core.config.listen_udp));
+    let milestones = Arc::new(Milestones::new(core.ledger(), core.fleet()));
     let hunts = Shelf::start(tasks, &standing);
     let hunting = Lead {
         shelf: hunts.clone(),
@@ -232,6 +235,7 @@ async fn serve<L: Link>(
         renewal: Renewal::new(fleet.clone(), edits.clone()).into(),
         tunnels,
         keepsakes,
+        milestones,
         trust,
         recovery,
         roll_call,

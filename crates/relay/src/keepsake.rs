@@ -94,11 +94,12 @@ impl Held {
 
 impl Shelf {
     fn watch(&self, duty: &Weak<Caller>, caller: &Caller) {
+        let mut milestone = String::new();
         while duty.strong_count() > 0 {
             let began = Instant::now();
             let outcome = caller.client().and_then(|client| {
                 while duty.strong_count() > 0 && began.elapsed() < RECONNECT_EVERY {
-                    self.call(&client)?;
+                    self.call(&client, &mut milestone)?;
                 }
                 Ok(())
             });
@@ -109,10 +110,12 @@ impl Shelf {
         }
     }
 
-    fn call(&self, client: &Client) -> Result<()> {
+    /// `milestone` is the last that this querier gave.
+    fn call(&self, client: &Client, milestone: &mut String) -> Result<()> {
         let Held { label, stamp, .. } = self.held().clone();
+        let path = format!("{KEEPSAKES}?stamp={stamp}&milestone={milestone}");
         let post = |call: KeeperCall| {
-            let reply = client.post(&format!("{KEEPSAKES}?stamp={stamp}"), &call)?;
+            let reply = client.post(&path, &call)?;
             self.held().is_dismissed = matches!(reply.status, 401 | 403);
             reply.success()?.json::<KeeperReply>()
         };
@@ -129,7 +132,10 @@ impl Shelf {
             return Ok(());
         }
         match reply {
-            KeeperReply::Current => held.current_at = held.current_at.max(asked_at),
+            KeeperReply::Current { milestone: latest } => {
+                held.current_at = held.current_at.max(asked_at);
+                *milestone = latest.unwrap_or_default();
+            }
             KeeperReply::Unchanged | KeeperReply::Newer => {}
             KeeperReply::Keep { keepsake } => {
                 files::write_synced(&self.path, &serde_json::to_vec(&keepsake)?)?;

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use tallyproof_ledger::{Change, Ledger};
 use tallyproof_registry::{
-    AgentEntry, AgentId, Edit, PublicKey, QuerierId, Registry, RelayId, Settings, StoreId,
+    AgentEntry, AgentId, Edit, PublicKey, QuerierId, Registry, RelayId, StoreId,
 };
 use tallyproof_serving::refusal::Refusal;
 use tallyproof_tables::{self as tables, BARS, OPERATOR, PENDING};
@@ -15,6 +15,7 @@ use crate::hardware;
 use crate::registry::Fleet;
 use crate::relay_paths::{ZONE_CHANGE, zone_change};
 use crate::restore::done_since::DoneSince;
+use crate::restore::homes;
 use crate::restore::keepsake::{Contents, KeptHost, Layout, MovedStore};
 use crate::restore::placed::Placed;
 use crate::turned_away::Applicant;
@@ -230,17 +231,14 @@ impl Members<'_> {
         Ok(edits)
     }
 
-    /// The edits for what people had chosen, and have not chosen again since the restore.
-    pub fn choices(&self) -> Result<Vec<Queued>, Refusal> {
+    /// The edits for what people had chosen, and have not chosen again in what they have `done` since.
+    pub fn choices(&self, done: &DoneSince) -> Result<Vec<Queued>, Refusal> {
         let Some(layout) = &self.kept.layout else { return Ok(Vec::new()) };
-        let done = DoneSince::the_restore(self.ledger)?;
-        let moved = layout.moved_stores.iter().filter(|it| !done.changed("store.move", &it.store));
+        let moved = layout.moved_stores.iter();
         let mut edits =
             Vec::from_iter(moved.flat_map(|it| [self.moving(it), self.shunning(it)]).flatten());
         let addresses: HashMap<_, _> = layout.relays.iter().map(|it| (it.1, it.2)).collect();
-        for (id, relay) in
-            self.registry.serving().filter(|it| !done.changed("relay.move", &it.1.name))
-        {
+        for (id, relay) in self.registry.serving() {
             if let Some(&address) = addresses.get(&relay.key).filter(|&&it| it != relay.address) {
                 let subject = format!("{} to {address}", relay.name);
                 edits.push(queued(Edit::MoveRelay(id, address), "relay.move", subject));
@@ -248,9 +246,7 @@ impl Members<'_> {
         }
         for (id, relay) in self.registry.serving().filter(|it| addresses.contains_key(&it.1.key)) {
             let zone = layout.zones.get(&relay.name).cloned();
-            if self.registry.zone_of(id) != zone.as_deref()
-                && !done.changed(ZONE_CHANGE, &relay.name)
-            {
+            if self.registry.zone_of(id) != zone.as_deref() {
                 let subject = zone_change(&relay.name, zone.as_deref());
                 edits.push(queued(Edit::SetZone(id, zone), ZONE_CHANGE, subject));
             }
@@ -258,27 +254,35 @@ impl Members<'_> {
         for (id, querier) in (0..).map(QuerierId).zip(&self.registry.queriers) {
             if let Some(&address) = layout.queriers.get(&querier.name)
                 && address != querier.address
-                && !done.changed("querier.move", &querier.name)
+                && !homes::is_back(self.ledger, querier, self.kept.homes.get(&querier.name))?
             {
                 let subject = format!("{} to {address}", querier.name);
                 edits.push(queued(Edit::MoveQuerier(id, address), "querier.move", subject));
             }
         }
-        let settings = with_later_choices(layout.settings, self.registry.settings, &done);
-        if self.registry.settings != settings {
-            let subject = "as before the restore".into();
-            edits.push(queued(Edit::Configure(settings), "settings.change", subject));
-        }
+        let subject = "as before the restore".into();
+        edits.push(queued(Edit::Configure(layout.settings), "settings.change", subject));
         let without_lan: HashSet<_> = layout.without_lan.iter().collect();
         for (id, store) in (0..).map(StoreId).zip(&self.registry.stores) {
             let lan = !without_lan.contains(&store.name);
-            if self.registry.without_lan.contains(&id) == lan
-                && !done.changed("store.lan", &store.name)
-            {
+            if self.registry.without_lan.contains(&id) == lan {
                 edits.push(queued(Edit::UseLan(id, lan), "store.lan", store.name.clone()));
             }
         }
-        Ok(edits)
+        let spared = |mut it: Queued| {
+            it.pending.edit = done.spared(self.registry, it.pending.edit)?;
+            Some(it)
+        };
+        Ok(edits.into_iter().filter_map(spared).collect())
+    }
+
+    /// Whether a querier that had moved has yet to say where it runs now.
+    pub fn lacks_homes(&self) -> bool {
+        let kept = |name| self.kept.layout.as_ref()?.queriers.get(name);
+        self.registry.queriers.iter().any(|it| {
+            kept(&it.name).is_some_and(|&address| address != it.address)
+                && !matches!(homes::present(self.ledger, &it.name), Ok(Some(_)))
+        })
     }
 
     /// Whether a store was moved to a relay that has no place here. It gets one soon after it calls.
@@ -319,23 +323,6 @@ impl Members<'_> {
         subject.extend(placeless.map(|it| format!("; not to {it}, which has no place")));
         Some(queued(Edit::MoveStore(id, chosen), "store.move", subject))
     }
-}
-
-fn with_later_choices(kept: Settings, present: Settings, done: &DoneSince) -> Settings {
-    let [mut kept, later] = [kept, present].map(|it| serde_json::json!(it));
-    for (name, value) in later.as_object().into_iter().flatten() {
-        if done.changed("settings.change", name) {
-            kept[name] = value.clone();
-        }
-    }
-    let mut settings: Settings = serde_json::from_value(kept).expect("it is made of settings");
-    // One tolerance may not exceed the other, so the earlier choice gives way.
-    let Settings { tolerated_offline: offline, tolerated_absent: absent, .. } = &mut settings;
-    match done.changed("settings.change", "tolerated_offline") {
-        true => *absent = absent.max(*offline),
-        false => *offline = offline.min(*absent),
-    }
-    settings
 }
 
 fn stopgap_name(host: &KeptHost) -> String {

@@ -26,6 +26,7 @@ pub use self::rows::Redefine;
 use crate::bars::last_restore;
 use crate::edits::{HOST_REMOVAL, Pending, RELAY_REMOVAL, pending_key};
 use crate::registry::{Fleet, Numbered};
+use crate::restore::done_since::DoneSince;
 use crate::restore::held_edits::AGAIN;
 use crate::restore::keepsake::{Contents, keepers};
 use crate::restore::knowledge::{Knowledge, Moment, Regained};
@@ -38,7 +39,8 @@ use crate::turned_away::Applicant;
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// How long the keepers that are silent are waited for. A running one calls every second.
 const LISTEN_FOR: Duration = Duration::from_secs(15);
-/// How far into a restore a store's move waits for the relays that it was to. Then others stand in.
+/// How far into a restore a store's move waits for the relays that it was to, after which others stand
+/// in, and a querier's move for that querier.
 const PLACED_WITHIN: Duration = Duration::from_secs(45);
 /// How many times a keepsake's edits are tried. Each key that a host has had takes a version.
 const MAX_ROUNDS: u8 = 12;
@@ -124,6 +126,23 @@ impl Recovery {
                 Ok(self.ledger.change(change, ledger_deadline()).await.map(drop)?)
             }
             None => Err(Refusal::not_ready(None)),
+        }
+    }
+
+    /// For a keeper's [milestone](crate::restore::milestones). Any restore since the end of its term
+    /// accounts for its loss, so that none marks the ledger twice.
+    pub async fn note_milestone(&self, moment: Moment) -> Result<(), Refusal> {
+        if self.if_forgotten(Some(moment)).await?.is_none() {
+            return Ok(());
+        }
+        let ledger = self.ledger.clone();
+        let terms = run_blocking(move || ledger.terms()).await?;
+        let accounted_at =
+            last_restore(&self.ledger)?.unwrap_or(0).max(self.ledger.last_repeated());
+        // A term that is lost whole has made a keepsake.
+        match terms.iter().any(|it| it.id == moment.term && accounted_at <= it.last) {
+            true => self.notice_loss("a relay has heard of later answers", None).await,
+            false => Ok(()),
         }
     }
 
@@ -352,7 +371,7 @@ impl Recovery {
         // One that is older than the backup cannot say what followed it.
         let newest = all.first().filter(|it| it.made_at.0 >= mark.backup_version);
         if let Some(kept) = all.iter().find(|it| Some(it.made_at) == mark.at_work_on) {
-            let change = self.adding(change, &mut mark, registry, kept)?;
+            let change = self.adding(change, &mut mark, registry, kept, &all)?;
             return Ok(change.map_or(Step::Wait, |it| Step::Commit(mark.write(it))));
         }
         if let Some(newest) = newest.filter(|_| !mark.tokens_known) {
@@ -429,13 +448,14 @@ impl Recovery {
     }
 
     /// Queues the edits that are still needed. Those that several versions have not made are named.
-    /// `None` while it only waits for relays.
+    /// `None` while it only waits for relays or queriers.
     fn adding(
         &self,
         mut change: Change,
         mark: &mut Mark,
         registry: &Registry,
         kept: &Contents,
+        all: &[Contents],
     ) -> Result<Option<Change>, Refusal> {
         let members = self.members(registry, kept);
         // A removed relay may have got back in just before its bar.
@@ -444,19 +464,22 @@ impl Recovery {
         }
         let (mut wanted, mut in_doubt) = (members.wanted()?, Vec::new());
         // Half of the rounds are left for the choices.
-        let awaits_relays = mark.rounds < MAX_ROUNDS / 2
+        let awaits_nodes = mark.rounds < MAX_ROUNDS / 2
             && tables::now() < mark.since + PLACED_WITHIN
-            && members.lacks_chosen_relays();
-        if awaits_relays && wanted.is_empty() && mark.rounds > 0 {
+            && (members.lacks_chosen_relays() || members.lacks_homes());
+        if awaits_nodes && wanted.is_empty() && mark.rounds > 0 {
             return Ok(None);
         }
         // In a registry that went on by itself, any of the choices may be the later one.
-        if kept.made_at.0 > mark.backup_version && !awaits_relays {
+        if kept.made_at.0 > mark.backup_version && !awaits_nodes {
             let is_later = kept.made_at.0 > mark.found_version;
-            if is_later { &mut wanted } else { &mut in_doubt }.extend(members.choices()?);
+            let later = all.iter().filter(|it| it.made_at > kept.made_at);
+            let done = DoneSince::the_restore(&self.ledger)?;
+            let done = later.fold(done, |done, it| done.and(&it.chosen));
+            if is_later { &mut wanted } else { &mut in_doubt }.extend(members.choices(&done)?);
         }
         (mark.stage, mark.rounds) = (Stage::Adding, mark.rounds + 1);
-        if (awaits_relays || !wanted.is_empty()) && mark.rounds <= MAX_ROUNDS {
+        if (awaits_nodes || !wanted.is_empty()) && mark.rounds <= MAX_ROUNDS {
             for (at, row) in wanted.iter().enumerate() {
                 let subject = pending_key(AGAIN, &format!("{at:08}"));
                 change = change.put(PENDING, &subject, tables::encode(row));

@@ -10,13 +10,14 @@ use tallyproof_api::token::Token;
 use tallyproof_ledger::{Change, Ledger, Revision, Row, Scan, Table};
 use tallyproof_serving::refusal::Refusal;
 use tallyproof_tables::{
-    self as tables, BARS, DECLARED, DEFINITIONS, InRestore, QUESTIONS, REGAINED, RETENTION,
-    SUCCESSORS, TOKEN_NAMES, TOKENS,
+    self as tables, BARS, DECLARED, DEFINITIONS, DNS_NAMES, InRestore, QUESTIONS, REGAINED,
+    RETENTION, SUCCESSORS, TOKEN_NAMES, TOKENS,
 };
 
 use super::logging;
 use crate::bars::Barred;
 use crate::clones::successors;
+use crate::relay_addresses;
 use crate::restore::done_since::DoneSince;
 use crate::restore::keepsake::{Contents, KeptRow};
 use crate::restore::knowledge::{Knowledge, Moment, Regained};
@@ -136,8 +137,9 @@ impl<'a> Merge<'a> {
         let companions: Vec<_> = tables::with_fate(InRestore::KeptWith(table))
             .map(|it| self.sides(it).map(|sides| (it, sides)))
             .collect::<Result<_, _>>()?;
-        let (mut all, deleted) = (self.sides(table)?, self.deleted_here(table)?);
-        all.retain(|key, sides| self.is_behind(table, sides) && !deleted.contains(key));
+        let mut all = self.sides(table)?;
+        all.retain(|_, sides| self.is_behind(table, sides));
+        self.drop_those_settled_here(table, &mut all)?;
         for (key, sides) in &all {
             change = replace(change, table, key, sides);
             let value = sides.1.map(|it| it.value.bytes());
@@ -164,13 +166,21 @@ impl<'a> Merge<'a> {
         Ok(change)
     }
 
-    /// The keys that people have deleted since the histories parted. Only the audit log shows those.
-    fn deleted_here(&self, table: Table) -> Result<HashSet<String>, Refusal> {
-        let Some(deletion) = logging::deletion_from(table) else {
-            return Ok(HashSet::new());
-        };
-        let done = DoneSince::read(self.ledger, self.known_there)?;
-        Ok(done.subjects(deletion).map(String::from).collect())
+    /// Drops the keys that people have deleted since the histories parted, and the DNS names of relays
+    /// that they have given an address. Only the audit log shows those.
+    fn drop_those_settled_here(
+        &self,
+        table: Table,
+        all: &mut BTreeMap<String, Sides>,
+    ) -> Result<(), Refusal> {
+        let done = || DoneSince::read(self.ledger, self.known_there);
+        if let Some(deletion) = logging::deletion_from(table) {
+            done()?.subjects(deletion).for_each(|key| _ = all.remove(key));
+        } else if table == DNS_NAMES {
+            let done = done()?;
+            all.retain(|key, _| !relay_addresses::was_given(&done, key));
+        }
+        Ok(())
     }
 
     /// A keepsake from an unfinished restore lacks what that did not bring back, and only names it.

@@ -16,6 +16,7 @@ use tallyproof_tables::AMENDMENTS;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use super::done_since::DoneSince;
 use super::keepsake::{Contents, DATED_BY, tables_in_it};
 use super::mark::Mark;
 use super::vouched;
@@ -127,7 +128,7 @@ impl Keepsakes {
         loop {
             watches.iter_mut().for_each(watch::Receiver::mark_unchanged);
             let made = self.own.borrow().as_ref().map(|it| it.label.revision);
-            if !may_hand_out(ledger) {
+            if !may_make(ledger) {
                 self.own.send_replace(None);
             } else if made < Some(self.revision()) {
                 let began = Instant::now();
@@ -146,10 +147,23 @@ impl Keepsakes {
     }
 }
 
-/// A keeper could vouch with whatever it is handed, so a ledger must be vouched for first.
+/// Whether it may replace any that the ledger has not forgotten. Until one has been read, the queriers may
+/// only lack the key for the others.
 pub fn may_hand_out(ledger: &Ledger) -> bool {
-    vouched::read(ledger).is_ok_and(|it| it.holds)
-        && Mark::read(ledger).is_ok_and(|mark| mark.is_none_or(|it| it.0.may_replace_keepsakes()))
+    may_make(ledger)
+        && Mark::read(ledger).is_ok_and(|mark| mark.is_none_or(|it| it.0.made_again.is_some()))
+}
+
+/// Whether there is one at least for the keepers that have none, or one that the ledger knows.
+///
+/// A keeper could vouch with whatever it is handed. So the ledger must be vouched for first, unless its
+/// mark keeps it locked all the same, and has its keepsakes say that they may be stale.
+pub fn may_make(ledger: &Ledger) -> bool {
+    let is_vouched_for = vouched::read(ledger).is_ok_and(|it| it.holds);
+    Mark::read(ledger).is_ok_and(|mark| match mark {
+        None => is_vouched_for,
+        Some((mark, _)) => mark.may_replace_keepsakes() && (is_vouched_for || !mark.tokens_known),
+    })
 }
 
 /// `None` if the registry has changed meanwhile, and so is older than the rows.
@@ -162,6 +176,7 @@ fn make(ledger: &Ledger, fleet: &Fleet, expired: &Expired) -> Option<Keepsake> {
     }
     if let Some((mark @ Mark { rotated_in, .. }, _)) = Mark::read(ledger).ok()? {
         (contents.owed, contents.may_be_stale) = (mark.owed(ledger), !mark.tokens_known);
+        contents.chosen = DoneSince::the_restore(ledger).ok()?.only_choices();
         contents.layout.iter_mut().for_each(|it| it.rotated_in = it.rotated_in.max(rotated_in));
     }
     contents

@@ -19,12 +19,16 @@ use tallyproof_tables::{
     self as tables, AMENDMENTS, DECLARED, InRestore, QUESTIONS, REGAINED, RESTORE_MARK, SESSIONS,
 };
 
+use super::done_since::DoneSince;
+use super::homes;
 use super::knowledge::{Knowledge, MadeAt, Moment, learned_from};
 use super::loss::Loss;
 use super::placed::Placed;
 
 /// How many relays hold one. Each fetches it whole at every change.
 pub(crate) const KEEPERS: usize = 16;
+/// What a keepsake's stamp is made for, so that no other stamp can pass for one.
+const KEEPSAKE_STAMP: &str = "tallyproof keepsake stamp v1";
 /// The most enrolments, moves and revocations of hosts in one.
 const MAX_CHANGES: usize = 16_384;
 /// Any analyst can name questions. Beyond this a keepsake has only their names, so that it can be returned.
@@ -63,6 +67,10 @@ pub struct Contents {
     pub may_be_stale: bool,
     /// Where the keys of `hosts` were enrolled, oldest first. See [`crate::hardware`].
     pub hardware: Vec<(PublicKey, String)>,
+    /// By the querier's name. See [`homes`].
+    pub homes: BTreeMap<String, SocketAddr>,
+    /// What people had chosen during an unfinished restore, which no earlier keepsake may undo.
+    pub chosen: DoneSince,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -123,6 +131,15 @@ pub fn keepers(registry: &Registry) -> impl Iterator<Item = RelayId> {
     registry.serving().map(|(id, _)| id).take(KEEPERS)
 }
 
+/// The keepers, and then a few *reserves*, which hold a keepsake too but vouch for nothing. Those are of
+/// all ages, and so of other sites than the keepers. Each is the first after a doubling of the IDs, so that
+/// it stays one as the fleet grows.
+pub fn holders(registry: &Registry) -> impl Iterator<Item = RelayId> {
+    let mut ages = HashSet::new();
+    let others = registry.serving().map(|(id, _)| id).skip(KEEPERS);
+    keepers(registry).chain(others.filter(move |id| ages.insert(id.0.ilog2())))
+}
+
 pub fn tables_in_it() -> impl Iterator<Item = Table> {
     DECLARED.iter().filter(|it| it.in_restore.is_in_keepsakes()).map(|it| it.table)
 }
@@ -145,6 +162,7 @@ impl Contents {
             removed_relays: removed.map(|it| (it.name.clone(), it.key)).collect(),
             terms,
             layout: Some(Layout::of(registry)),
+            homes: homes::all(ledger)?,
             ..Self::default()
         };
         for (table, mut rows) in tables {
@@ -182,9 +200,10 @@ impl Contents {
         let sealed = key.public().encrypt(&[&key.sign(&packed).0[..], &packed].concat());
         let sealer = key.derive("tallyproof keepsake label v1").0;
         let sealer = u32::from_le_bytes(Bytes::truncated(&sealer).0);
+        let stamp = self.moment().map(|it| stamp(KEEPSAKE_STAMP, it, querier_key));
         Keepsake {
             label: Label { version, revision, sealer },
-            stamp: self.moment().map_or(String::new(), |it| stamp(it, querier_key)),
+            stamp: stamp.unwrap_or_default(),
             sealed: sealed.expect("a derived key is sound"),
         }
     }
@@ -257,22 +276,30 @@ fn keep_the_latest(table: Table, rows: &mut Vec<Row>) -> Option<Revision> {
     })
 }
 
-fn stamp(moment: Moment, querier_key: &SecretKey) -> String {
+pub(crate) fn stamp(purpose: &str, moment: Moment, querier_key: &SecretKey) -> String {
     let text = format!("{}-{}", moment.term, moment.revision);
-    format!("{text}-{}", stamp_tag(&text, querier_key))
+    format!("{text}-{}", stamp_tag(purpose, &text, querier_key))
 }
 
 /// The moment of the keepsake with this stamp, if one of these keys stamped it.
 pub fn read_stamp(stamp: &str, querier_keys: &[SecretKey]) -> Option<Moment> {
+    read_stamp_for(KEEPSAKE_STAMP, stamp, querier_keys)
+}
+
+pub(crate) fn read_stamp_for(
+    purpose: &str,
+    stamp: &str,
+    querier_keys: &[SecretKey],
+) -> Option<Moment> {
     let (text, tag) = stamp.rsplit_once('-')?;
     let tag = blake3::Hash::from_hex(tag).ok()?;
-    querier_keys.iter().find(|key| stamp_tag(text, key) == tag)?;
+    querier_keys.iter().find(|key| stamp_tag(purpose, text, key) == tag)?;
     let (term, revision) = text.split_once('-')?;
     Some(Moment { term: term.parse().ok()?, revision: revision.parse().ok()? })
 }
 
-fn stamp_tag(text: &str, querier_key: &SecretKey) -> blake3::Hash {
-    blake3::keyed_hash(&querier_key.derive("tallyproof keepsake stamp v1").0, text.as_bytes())
+fn stamp_tag(purpose: &str, text: &str, querier_key: &SecretKey) -> blake3::Hash {
+    blake3::keyed_hash(&querier_key.derive(purpose).0, text.as_bytes())
 }
 
 fn sealing_key(querier_key: &SecretKey) -> SecretKey {

@@ -99,13 +99,13 @@ impl Mark {
         registry.keys().newest().staged < self.rotated_in
     }
 
-    /// Whether the ledger has all that the returned keepsakes have, and nothing of another fleet's. It may
+    /// Whether the ledger has all that the sound keepsakes have, and nothing of another fleet's. It may
     /// wait long for an admin, so its own changes must then be kept. A keeper that calls later is asked
     /// for its keepsake first.
     pub fn may_replace_keepsakes(&self) -> bool {
         let is_foreign =
             self.found_version > 1 && self.lost.iter().any(|it| it.what == EVERY_ANSWER);
-        self.stage == Stage::Unconfirmed && self.made_again.is_some() && !is_foreign
+        self.stage == Stage::Unconfirmed && !is_foreign
     }
 
     /// What would still be lost after a restore of the same backup.

@@ -12,6 +12,7 @@ pub mod done_since;
 pub mod gate;
 pub mod handing_out;
 pub mod held_edits;
+pub mod homes;
 pub mod keepsake;
 pub(crate) mod knowledge;
 pub(crate) mod last_touch;

@@ -22,7 +22,9 @@ use tallyproof_membership::outsiders::Outsiders;
 use tallyproof_membership::presence::Presence;
 use tallyproof_membership::recovery::{Recovery, renewal::Renewal};
 use tallyproof_membership::registry::Fleet;
-use tallyproof_membership::restore::{handing_out::Keepsakes, roll_call::RollCall};
+use tallyproof_membership::restore::{
+    handing_out::Keepsakes, milestones::Milestones, roll_call::RollCall,
+};
 use tallyproof_membership::rotation::Rotator;
 use tallyproof_membership::store_list::StoreLists;
 use tallyproof_monitors::webhook::Webhooks;
@@ -53,6 +55,7 @@ pub struct AppState {
     pub builds: Arc<Builds>,
     pub renewal: Arc<Renewal>,
     pub keepsakes: Arc<Keepsakes>,
+    pub milestones: Arc<Milestones>,
     pub recovery: Arc<Recovery>,
     pub roll_call: Arc<RollCall>,
     pub opening: Arc<Opening>,

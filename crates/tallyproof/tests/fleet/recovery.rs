@@ -9,7 +9,7 @@ use tallyproof_ledger::{Change, Ledger, Table};
 use tallyproof_querier::config::QuerierConfig;
 use tokio::runtime::Runtime;
 
-use crate::restore::{ledger, lose_keepsakes, restart_from_backup};
+use crate::restore::{ledger, lose_keepsakes, lose_keepsakes_in, restart_from_backup};
 use crate::rig::{QUESTION, Rig, eventually};
 use crate::rollbacks::unlock;
 
@@ -257,6 +257,8 @@ fn a_host_that_enrolled_while_every_keeper_was_down_outlasts_a_restore() {
 fn another_relay_shows_that_sixteen_keepers_were_frozen_before_the_ledger_was_lost() {
     let mut rig = Rig::start(3, 16, 0);
     rig.add(&["r16".into()]);
+    // As a reserve, it would bring the host back.
+    let _lost = lose_keepsakes_in(std::iter::once(rig.path("r16")));
     rig.add(&["h2".into()]);
     ledger(&rig, "backup");
     let keepers = Vec::from_iter((0..16).map(|n| format!("r{n}")));

@@ -3,10 +3,11 @@ use std::path::PathBuf;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use tallyproof_api::client::Reply;
+use tallyproof_api::client::{Client, ClientConfig, Reply};
 use tallyproof_api::enrolment::{
     AgentApplication, Certificate, Member, Readmission, RelayApplication, Voucher, Warrant,
 };
+use tallyproof_api::notice::{Notifier, Power};
 use tallyproof_api::token::{Role, Token};
 use tallyproof_registry::{AgentId, SecretKey};
 
@@ -43,7 +44,11 @@ pub struct LostKeepsakes(Vec<PathBuf>);
 
 pub fn lose_keepsakes(rig: &Rig) -> LostKeepsakes {
     let nodes = fs::read_dir(rig.path("")).unwrap().map(|it| it.unwrap().path());
-    let relays = nodes.filter(|it| it.join("relay.toml").exists());
+    lose_keepsakes_in(nodes.filter(|it| it.join("relay.toml").exists()))
+}
+
+/// For the relays with these directories.
+pub fn lose_keepsakes_in(relays: impl Iterator<Item = PathBuf>) -> LostKeepsakes {
     let paths = Vec::from_iter(relays.map(|it| it.join("data/keepsake.json")));
     for path in &paths {
         while fs::create_dir_all(path).is_err() {
@@ -292,6 +297,27 @@ fn a_host_that_started_while_the_clocks_were_ahead_is_not_listed_as_on_once_it_i
     eventually("it is not listed as on", || {
         rig.client.ask_at(0, "true", None).ok();
         rig.get("/v1/hosts/h0")["state"] != "on"
+    });
+    QUERIERS.iter().for_each(|querier| _ = rig.stop(querier, Signal::TERM));
+}
+
+/// One clock that is ahead stands for all of them, in the moment before the others are read again.
+#[test]
+fn a_notice_does_not_lapse_at_once_at_a_querier_whose_clock_has_stepped_forward() {
+    let mut rig = Rig::start(3, 0, 0);
+    rig.enrol_all(&["h0".into()]);
+    fake_clocks(&mut rig);
+    set_clock(&rig, "q1", "+7d");
+    let mut config = ClientConfig::load(&rig.path("fleet/client.toml")).unwrap();
+    config.url.truncate(1);
+    let at_q1 = Client::new(&config).unwrap();
+    let agent = rig.identity("h0/credentials.json").credentials.agent;
+    let notifier = Notifier::new(agent, rig.key("h0/agent.key"));
+    notifier.set(Power::Off);
+    eventually("it is switched off", || {
+        notifier.send(&at_q1, 0).ok();
+        let host: Value = at_q1.get("/v1/hosts/h0").and_then(|it| it.json()).unwrap_or_default();
+        host["state"] == "switched_off"
     });
     QUERIERS.iter().for_each(|querier| _ = rig.stop(querier, Signal::TERM));
 }

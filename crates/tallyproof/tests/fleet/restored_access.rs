@@ -4,7 +4,7 @@ use rustix::process::Signal;
 use tallyproof_api::enrolment::AgentApplication;
 use tallyproof_registry::SecretKey;
 
-use crate::recovery::{await_whole, status};
+use crate::recovery::{await_keepsakes, await_whole, status};
 use crate::regaining::{expire_as_of_old, pass_all_on, restore_whole};
 use crate::restore::{QUERIERS, ledger, restart_from_backup};
 use crate::rig::{Rig, eventually};
@@ -167,6 +167,78 @@ fn a_revocation_while_too_few_keepsakes_are_back_outlasts_the_next_restore() {
 
     restart_from_backup(&mut rig);
     ["r1", "r2"].iter().for_each(|relay| rig.launch(relay));
+    await_unconfirmed(&rig);
+    rig.run(&["restore", "confirm"]);
+    eventually("the token is refused", || status(&rig, &fired) == 401);
+}
+
+/// Only `r0` runs during a first restore, after `spoil` has seen to its keepsake. A token and a setting are changed
+/// then. The other two keepers are back for the second restore.
+fn changed_before_any_keepsake_was_back(spoil: fn(&Rig), then: fn(&Rig)) -> Rig {
+    let mut rig = Rig::start(3, 3, 0);
+    let fired = rig.run(&["token", "create", "fired", "--role", "admin"]);
+    ledger(&rig, "backup");
+    rig.run(&["settings", "--tolerated-offline", "0.01", "--tolerated-absent", "0.05"]);
+    pass_all_on(&rig, &["r0", "r1", "r2"]);
+    ["r0", "r1", "r2"].iter().for_each(|relay| _ = rig.stop(relay, Signal::KILL));
+    spoil(&rig);
+    restart_from_backup(&mut rig);
+    rig.launch("r0");
+    await_unconfirmed(&rig);
+    rig.run(&["token", "revoke", "fired"]);
+    rig.run(&["settings", "--tolerated-offline", "0.003"]);
+    then(&rig);
+
+    restart_from_backup(&mut rig);
+    ["r1", "r2"].iter().for_each(|relay| rig.launch(relay));
+    await_unconfirmed(&rig);
+    eventually("the other keepsakes are back", || {
+        rig.get("/v1/settings")["tolerated_absent"] == 0.05
+    });
+    rig.run(&["restore", "confirm"]);
+    eventually("the token is refused", || {
+        let status = status(&rig, &fired);
+        assert_ne!(status, 200, "a revoked token works");
+        status == 401
+    });
+    rig
+}
+
+#[test]
+fn changes_before_any_keepsake_is_back_outlast_the_next_restore() {
+    let rig = changed_before_any_keepsake_was_back(
+        |rig| std::fs::remove_file(rig.path("r0/data/keepsake.json")).unwrap(),
+        |rig| await_keepsakes(rig, &["r0"]),
+    );
+    assert_eq!(rig.get("/v1/settings")["tolerated_offline"], 0.003);
+}
+
+#[test]
+// Known bug (lost data): journal/bugs/r4-changes-before-any-keepsake-is-back.md
+#[should_panic(expected = "a revoked token works")]
+fn a_revocation_while_the_only_keeper_holds_an_unreadable_keepsake_outlasts_the_next_restore() {
+    let spoil = |rig: &Rig| {
+        let path = rig.path("r0/data/keepsake.json");
+        let mut kept: serde_json::Value =
+            serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+        (kept["stamp"], kept["sealed"]) = ("another".into(), "00".into());
+        std::fs::write(path, kept.to_string()).unwrap();
+    };
+    changed_before_any_keepsake_was_back(spoil, |_| {});
+}
+
+#[test]
+fn a_revocation_while_all_sixteen_keepers_are_down_outlasts_a_restore() {
+    let mut rig = Rig::start(3, 16, 0);
+    rig.add(&["r16".into()]);
+    let fired = rig.run(&["token", "create", "fired", "--role", "admin"]);
+    ledger(&rig, "backup");
+    let keepers = Vec::from_iter((0..16).map(|n| format!("r{n}")));
+    pass_all_on(&rig, &Vec::from_iter(keepers.iter().map(String::as_str)));
+    keepers.iter().for_each(|it| _ = rig.stop(it, Signal::KILL));
+    rig.run(&["token", "revoke", "fired"]);
+    pass_all_on(&rig, &["r16"]);
+    restart_from_backup(&mut rig);
     await_unconfirmed(&rig);
     rig.run(&["restore", "confirm"]);
     eventually("the token is refused", || status(&rig, &fired) == 401);

@@ -3,9 +3,11 @@
 use rustix::process::Signal;
 use serde_json::json;
 use tallyproof_api::notice::{Notifier, Power};
+use tallyproof_ledger::{Change, Table};
+use tallyproof_registry::{Edit, QuerierId};
 
 use crate::recovery::await_whole;
-use crate::regaining::{pass_all_on, restore_whole};
+use crate::regaining::{operator, pass_all_on, restore_whole};
 use crate::restore::{ledger, restart_from_backup};
 use crate::rig::{Rig, eventually, free_port};
 use crate::rollbacks::await_unconfirmed;
@@ -224,6 +226,77 @@ fn a_late_keepsake_moves_a_querier_unless_somebody_has_chosen_even_the_backups_a
     await_whole(&rig);
     eventually("one has moved", || addresses(&rig) == [&*new[0], &*old]);
     assert_eq!(rig.get("/v1/settings")["lan"], lan);
+}
+
+fn querier_address(rig: &Rig, at: usize) -> String {
+    rig.get("/v1/fleet")["registry"]["queriers"][at]["address"].as_str().unwrap().into()
+}
+
+#[test]
+fn a_queriers_move_comes_back_unless_it_runs_at_the_backups_address_again() {
+    let mut rig = Rig::start(3, 1, 1);
+    ledger(&rig, "backup");
+    let old = [1, 2].map(|at| querier_address(&rig, at));
+    let new = ["127.0.0.8", "127.0.0.9"].map(|ip| format!("{ip}:{}", free_port()));
+    let listen_on = |rig: &Rig, querier: &str, address: &str| {
+        let path = rig.path(&format!("fleet/{querier}/querier.toml"));
+        let mut config: toml::Table = std::fs::read_to_string(&path).unwrap().parse().unwrap();
+        let before = config.insert("listen_udp".into(), address.into()).unwrap();
+        std::fs::write(path, config.to_string()).unwrap();
+        before.as_str().unwrap().to_owned()
+    };
+    let [before, _] = [("q2", 1), ("q3", 2)].map(|(querier, at)| {
+        rig.stop(querier, Signal::TERM);
+        let before = listen_on(&rig, querier, &new[at - 1]);
+        rig.launch(querier);
+        rig.await_ready(at);
+        rig.run(&["querier", "move", querier, &new[at - 1]]);
+        before
+    });
+    listen_on(&rig, "q2", &before);
+    restore_whole(&mut rig);
+    eventually("one has moved", || querier_address(&rig, 2) == new[1]);
+    assert_eq!(querier_address(&rig, 1), old[0]);
+    (0..3).for_each(|querier| rig.await_hosts(querier, 1));
+}
+
+#[test]
+fn a_choice_of_the_backups_address_outranks_a_late_keepsake_and_an_edit_that_is_waiting() {
+    let mut rig = Rig::start(3, 3, 0);
+    let (relay, querier) = (rig.relay("r2")["address"].take(), querier_address(&rig, 2));
+    ledger(&rig, "backup");
+    rig.stop("r2", Signal::KILL);
+    rig.run(&["enrol", "relay", "r2", &format!("localhost:{}", free_port()), "--dir", "r2"]);
+    pass_all_on(&rig, &["r0", "r1"]);
+    ["r0", "r1"].iter().for_each(|it| rig.signal(it, Signal::STOP));
+    restart_from_backup(&mut rig);
+    await_unconfirmed(&rig);
+    rig.run(&["enrol", "relay", "r2", relay.as_str().unwrap(), "--dir", "r2"]);
+    rig.run(&["querier", "move", "q3", &querier]);
+    // As if the recovery had planned it just before that choice.
+    let edit = Edit::MoveQuerier(QuerierId(2), "127.0.0.9:9".parse().unwrap());
+    let row =
+        json!({ "edit": edit, "by": "operator:ledger", "action": "querier.move", "subject": "q3" });
+    let waiting = Change::new().put(Table::named("pending-edits"), "regained/0", row.to_string());
+    let (operator, runtime) = operator(&rig);
+    runtime.block_on(operator.change(waiting)).unwrap();
+    ["r0", "r1"].iter().for_each(|it| rig.signal(it, Signal::CONT));
+    await_whole(&rig);
+    pass_all_on(&rig, &["r0"]);
+    assert_eq!((rig.relay("r2")["address"].take(), querier_address(&rig, 2)), (relay, querier));
+    assert!(!rig.relay("r2").to_string().contains("localhost"), "its DNS name is back");
+}
+
+#[test]
+fn a_restore_finishes_though_hunts_had_more_first_matches_than_a_keepsake_holds() {
+    let mut rig = Rig::start(3, 1, 0);
+    ledger(&rig, "backup");
+    let names = (0..4100).fold(Change::new(), |all, n| {
+        all.put(Table::named("hunt-first-matches"), &format!("{}/{n}", n / 20), "\"h0\"")
+    });
+    let (operator, runtime) = operator(&rig);
+    runtime.block_on(operator.change(names)).unwrap();
+    restore_whole(&mut rig);
 }
 
 #[test]

@@ -345,6 +345,32 @@ fn a_rollback_that_loses_only_an_answer_is_noticed() {
     eventually("the rollback is logged", || audit_log(&rig).contains("ledger.restore"));
 }
 
+#[test]
+fn a_rollback_that_loses_only_answers_which_no_keepsake_shows_is_noticed_once() {
+    let mut rig = Rig::start(3, 1, 0);
+    crate::regaining::pass_all_on(&rig, &["r0"]);
+    let path = rig.path("r0/data/keepsake.json");
+    let (kept, before) = (|| fs::read(&path).unwrap(), fs::read(&path).unwrap());
+    QUERIERS.iter().for_each(|querier| rig.signal(querier, Signal::STOP));
+    copy_every_disk(&rig);
+    QUERIERS.iter().for_each(|querier| rig.signal(querier, Signal::CONT));
+    // Answers make a keepsake every 10 s, and between two the relay has made many calls.
+    for _ in 0..2 {
+        let last = kept();
+        saved(&rig, json!({ "where": "true" }));
+        eventually("the relay has a later keepsake", || kept() != last);
+    }
+    rig.signal("r0", Signal::STOP);
+    fs::write(&path, before).unwrap();
+    roll_every_disk_back(&mut rig);
+    rig.signal("r0", Signal::CONT);
+    // The relay cannot say when that keepsake was last current.
+    await_unconfirmed(&rig);
+    rig.run(&["restore", "confirm"]);
+    crate::regaining::pass_all_on(&rig, &["r0"]);
+    assert_eq!(rig.run(&["audit"]).matches("ledger.restore").count(), 1);
+}
+
 /// With every copy gone, and no keeper told, nothing differs from a restart.
 #[test]
 fn an_answer_that_an_unnoticed_rollback_lost_is_missing_and_its_id_goes_to_no_other() {

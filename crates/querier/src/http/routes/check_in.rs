@@ -20,7 +20,7 @@ use tallyproof_membership::new_relays;
 use tallyproof_membership::presence::Presence;
 use tallyproof_membership::recovery::{Recovery, renewal::Renewal};
 use tallyproof_membership::registry::Fleet;
-use tallyproof_membership::restore::keepsake::keepers;
+use tallyproof_membership::restore::keepsake::holders;
 use tallyproof_overlay::Overlay;
 use tallyproof_presence::Kind;
 use tallyproof_protocol::wire;
@@ -123,7 +123,7 @@ pub async fn relay_view(
     let usual_s =
         new_relays::try_out(&overlay, &edits, &newest.registry, relay).await.unwrap_or(usual_s);
     let again_in_s = if have > version { WHEN_AHEAD_S } else { usual_s };
-    let is_keeper = keepers(&newest.registry).any(|it| it == relay);
+    let is_keeper = holders(&newest.registry).any(|it| it == relay);
     let draw = move || {
         let old = newest
             .topology_indexes

@@ -22,7 +22,7 @@ use tallyproof_membership::recovery::Recovery;
 use tallyproof_membership::registry::Fleet;
 use tallyproof_membership::relay_addresses;
 use tallyproof_membership::relay_paths::{ZONE_CHANGE, check_zone, zone_change};
-use tallyproof_membership::restore::gate::Gate;
+use tallyproof_membership::restore::{done_since::note_choice, gate::Gate};
 use tallyproof_membership::turned_away::{self, Applicant};
 use tallyproof_registry::{AgentId, Edit, PublicKey, RelayEntry, RelayId};
 use tallyproof_serving::blocking::run_queued;
@@ -346,6 +346,9 @@ async fn admit_relay(
         current => {
             let address = relay_addresses::resolve(&given, current).await?;
             relay_addresses::record(ledger, (&name, &key), &given, &by).await?;
+            if current == Some(address) {
+                note_choice((ledger, &known.registry), &by, "relay.move", &name).await?;
+            }
             address
         }
     };

@@ -389,7 +389,7 @@ pub async fn move_querier(
     let (id, entry) =
         queriers.find(|(_, entry)| entry.name == name).ok_or_else(|| unknown("querier", &name))?;
     if entry.address == address && known.pending.is_none() {
-        note_choice(&ledger, &admin.name, "querier.move", &name).await?;
+        note_choice((&ledger, &known.registry), &admin.name, "querier.move", &name).await?;
         return Ok(done_once(&sweeper, |it| it.queriers[id.index()].address == address).await);
     }
     let (edit, subject) = (Edit::MoveQuerier(id, address), format!("{name} to {address}"));

@@ -54,7 +54,7 @@ pub async fn set_zone(
     let known = edits.look_up("relay", &name).await?;
     let id = known.registry.relay_named(&name).ok_or_else(|| unknown("relay", &name))?;
     if known.registry.zone_of(id) == zone.as_deref() && known.pending.is_none() {
-        note_choice(&ledger, &admin.name, ZONE_CHANGE, &name).await?;
+        note_choice((&ledger, &known.registry), &admin.name, ZONE_CHANGE, &name).await?;
         return Ok(done_once(&sweeper, |it| it.zone_of(id) == zone.as_deref()).await);
     }
     check_zone(&known.registry, zone.as_deref())?;

@@ -13,9 +13,10 @@ use tallyproof_api::restore::{KeeperCall, KeeperReply, Keepsake, RestoreStatus, 
 use tallyproof_membership::outsiders::Outsiders;
 use tallyproof_membership::recovery::Recovery;
 use tallyproof_membership::restore::gate::Gate;
-use tallyproof_membership::restore::handing_out::{Keepsakes, may_hand_out};
-use tallyproof_membership::restore::keepsake::{keepers, read_stamp};
+use tallyproof_membership::restore::handing_out::{Keepsakes, may_hand_out, may_make};
+use tallyproof_membership::restore::keepsake::{holders, keepers, read_stamp};
 use tallyproof_membership::restore::mark::Mark;
+use tallyproof_membership::restore::milestones::Milestones;
 use tallyproof_membership::restore::roll_call::RollCall;
 use tallyproof_membership::turned_away::Applicant;
 use tallyproof_serving::blocking::run_queued;
@@ -38,6 +39,8 @@ const HOLD_FOR: Duration = Duration::from_secs(1);
 pub struct Shown {
     /// That of the keepsake which the relay holds.
     stamp: Option<String>,
+    /// The last that this querier gave it.
+    milestone: Option<String>,
 }
 
 /// Fetch or return a keepsake
@@ -50,27 +53,35 @@ pub async fn keepsake(
     State(keepsakes): State<Arc<Keepsakes>>,
     State(recovery): State<Arc<Recovery>>,
     State(roll_call): State<Arc<RollCall>>,
+    State(milestones): State<Arc<Milestones>>,
     caller: Result<Enrolled, Refused>,
-    Query(Shown { stamp }): Query<Shown>,
+    Query(Shown { stamp, milestone }): Query<Shown>,
     request: Request,
 ) -> Result<Json<KeeperReply>, Refused> {
-    let keeper = caller.map_err(|it| it.0).and_then(|Enrolled(member, _)| {
-        let keeper = keepers(&recovery.fleet.registry()).find(|&it| member == Member::Relay(it));
-        keeper.ok_or_else(|| Refusal::forbidden("this node keeps no keepsake"))
+    let holder = caller.map_err(|it| it.0).and_then(|Enrolled(member, _)| {
+        let holder = holders(&recovery.fleet.registry()).find(|&it| member == Member::Relay(it));
+        holder.ok_or_else(|| Refusal::forbidden("this node keeps no keepsake"))
     });
     let shown = stamp.as_ref().and_then(|it| read_stamp(it, &recovery.fleet.files.querier_keys));
-    let forgotten = match &keeper {
+    let forgotten = match &holder {
         Err(refusal) if refusal.is_temporary() => None,
         _ => recovery.if_forgotten(shown).await?,
     };
-    let keeper = match keeper {
+    let holder = match holder {
         Err(_) if forgotten.is_some() => None,
         // A relay that is dismissed may delete its keepsake.
         Err(_) if stamp.is_some() && Mark::read(&recovery.ledger)?.is_some() => {
             return Err(Refusal::not_ready(Some("it is finishing a restore".into())).into());
         }
-        keeper => Some(keeper?),
+        holder => Some(holder?),
     };
+    let keeper = holder.filter(|id| keepers(&recovery.fleet.registry()).any(|it| it == *id));
+    // A keepsake says more of what was lost.
+    if let Some(moment) = milestone.and_then(|it| milestones.read(&it))
+        && forgotten.is_none()
+    {
+        recovery.note_milestone(moment).await?;
+    }
     let turn = keeper.and_then(|it| roll_call.call(it));
     // The body may be large, so it is read only now.
     let Body(call) = Body::from_request(request, &()).await?;
@@ -93,24 +104,28 @@ pub async fn keepsake(
     {
         return Ok(Json(KeeperReply::Wanted));
     }
-    let keeper = keeper.filter(|_| forgotten.is_none());
+    let [holder, keeper] = [holder, keeper].map(|it| it.filter(|_| forgotten.is_none()));
     if let Some(turn) = turn.filter(|_| keeper.is_some()) {
         roll_call.note(turn, shown.is_some()).await?;
     }
     let mut marks = recovery.ledger.watch(RESTORE_MARK);
-    let Some(keeper) = keeper.filter(|_| may_hand_out(&recovery.ledger)) else {
+    let may_replace = if lacks_stamp { may_hand_out } else { may_make };
+    let Some(holder) = holder.filter(|_| may_replace(&recovery.ledger)) else {
         // Its next call is the one that counts.
         if turn.is_some() || keeper.is_none() {
             tokio::time::timeout(HOLD_FOR, marks.changed()).await.ok();
         }
         return Ok(Json(KeeperReply::Unchanged));
     };
-    keepsakes.note(keeper, label);
+    keepsakes.note(holder, label);
+    let milestone = milestones.latest().await?;
     let newer = keepsakes.newer_than(label, stamp.is_some_and(|it| it.is_empty()));
     Ok(Json(match tokio::time::timeout(HOLD_FOR, newer).await {
         Ok(Some(newer)) if fetches => KeeperReply::Keep { keepsake: Keepsake::clone(&newer) },
         Ok(Some(_)) => KeeperReply::Newer,
-        _ if keepsakes.is_current(label) && recovery.ledger.status().ready => KeeperReply::Current,
+        _ if keepsakes.is_current(label) && recovery.ledger.status().ready => {
+            KeeperReply::Current { milestone }
+        }
         _ => KeeperReply::Unchanged,
     }))
 }

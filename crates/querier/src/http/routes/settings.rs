@@ -76,7 +76,7 @@ pub async fn change(
         ("check_in_s", change.check_in_s == Some(old.check_in_s)),
     ] {
         if is_as_it_was {
-            note_choice(&ledger, &admin.name, action, name).await?;
+            note_choice((&ledger, &known.registry), &admin.name, action, name).await?;
         }
     }
     if new == old && known.pending.is_none() {

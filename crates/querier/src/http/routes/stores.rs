@@ -126,7 +126,7 @@ pub async fn move_store(
         return Err(Refusal::conflict(format!("{relay:?} {problem}: choose another")).into());
     }
     if relays.iter().all(|relay| present.contains(relay)) && known.pending.is_none() {
-        note_choice(&ledger, &admin.name, "store.move", &name).await?;
+        note_choice((&ledger, &known.registry), &admin.name, "store.move", &name).await?;
         let has_moved = |it: &Registry| {
             it.stores.get(store.index()).is_some_and(|entry| entry.relays == *present)
         };
@@ -156,7 +156,7 @@ pub async fn use_lan(
     let known = edits.look_up("store", &name).await?;
     let store = find(&known.registry, &name)?;
     if known.registry.without_lan.contains(&store) != lan && known.pending.is_none() {
-        note_choice(&ledger, &admin.name, "store.lan", &name).await?;
+        note_choice((&ledger, &known.registry), &admin.name, "store.lan", &name).await?;
         return Ok(done_once(&sweeper, |it| it.without_lan.contains(&store) != lan).await);
     }
     let (edit, action) = (Edit::UseLan(store, lan), "store.lan".into());
