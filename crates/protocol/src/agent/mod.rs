@@ -17,7 +17,7 @@ mod twins;
 mod uplink;
 mod values;
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 
 use arrayvec::ArrayVec;
 use constant_time_eq::constant_time_eq;
@@ -41,7 +41,7 @@ use self::{
     open::{OpenSweep, OpenSweeps},
     paged::Cue,
     run::Run,
-    segment::{Collection, Segment, Step},
+    segment::{Collection, Segment, Share, Step},
     uplink::Uplink,
 };
 use crate::{
@@ -52,9 +52,9 @@ use crate::{
     replay_window::ReplayWindow,
     tuning::TUNING,
     wire::{
-        Aggregate, DIRECT, Definitions, Errand, Frame, FromAgent, Kind, LinkKey, Mac, More,
-        MovedStore, PartId, Poll, Request, Seats, SignedSweep, Stamp, SweepId, ToAgent,
-        ToCollector, WITNESSES_PER_REPORT, WitnessRequest,
+        DIRECT, Definitions, Errand, Frame, FromAgent, Kind, LinkKey, Mac, More, MovedStore,
+        PartId, Poll, Request, Seats, SignedSweep, Stamp, StandIn, SweepId, ToAgent, ToCollector,
+        WITNESSES_PER_REPORT, WitnessRequest, split_to_fit,
     },
 };
 
@@ -67,6 +67,9 @@ const MAX_POLLS: u32 = 4 * TUNING.poll_attempts as u32;
 
 /// Each host of a segment loses a broadcast on its own, so one copy would leave many to poll again.
 const POLL_COPIES: u8 = 2;
+
+/// The most that a poll takes besides its sweep and its other parts.
+const POLL_BYTES: usize = 64;
 
 /// A relay can lie about a move, so it hurries the other hellos at most this often.
 const MOVE_GAP: std::time::Duration = std::time::Duration::from_secs(10);
@@ -143,6 +146,7 @@ struct Asker {
     via: Via,
     stamp: Stamp,
     copies: u8,
+    stand_in: Option<StandIn>,
 }
 
 /// A collector that is waiting for a receipt.
@@ -155,6 +159,7 @@ struct Polled {
     slot: usize,
     attempt: u8,
     takes_words: bool,
+    is_of_other_part: bool,
 }
 
 impl Agent {
@@ -355,7 +360,7 @@ impl Agent {
                 None
             }
             ToAgent::Ask { sweep, stamp, copies, request, .. } => {
-                let asker = Asker { via: Via::Querier(from, key), stamp, copies };
+                let asker = Asker { via: Via::Querier(from, key), stamp, copies, stand_in: None };
                 self.take_request(now, (sweep, frame), asker, request, out)
             }
             ToAgent::Page { page, .. } => {
@@ -438,7 +443,7 @@ impl Agent {
                 return moved.then_some(());
             }
         };
-        let asker = Asker { via: Via::Relay(from), stamp, copies };
+        let asker = Asker { via: Via::Relay(from), stamp, copies, stand_in: None };
         self.take_request(now, (sweep, frame), asker, request, out)
     }
 
@@ -450,10 +455,12 @@ impl Agent {
         request: Request,
         out: &mut Outbox,
     ) -> Option<()> {
-        let more = matches!(request, Request::Witness(_))
+        let more = matches!(request, Request::Witness(_) | Request::Collect { .. })
             .then(|| frame.peek_with_more::<ToAgent>())
-            .flatten();
-        let held = more.and_then(|it| it.1.get(ToAgent::ALREADY_HELD)).unwrap_or_default();
+            .flatten()
+            .map_or_else(More::default, |it| it.1);
+        let held = more.get(ToAgent::ALREADY_HELD).unwrap_or_default();
+        let asker = Asker { stand_in: more.get(ToAgent::STAND_IN), ..asker };
         self.take_cue(now, (id, frame.sweep), Cue::Ask(asker, request, held), out)
     }
 
@@ -485,6 +492,15 @@ impl Agent {
     ) -> Option<()> {
         let (Asker { stamp, copies, .. }, from) = (asker, asker.via.slot());
         let (sweep, open) = (self.open[at].id, &mut self.open[at]);
+        // A host that has used up its polls takes it that its neighbours have too. Without
+        // that, a relay could make every host in turn poll all the others.
+        let may_poll = self.segment.is_some() && open.polls[from].count_ones() < MAX_POLLS;
+        if asker.stand_in.is_some() {
+            let Request::Collect { expected, absent } = request else { return None };
+            let is_large = self.credentials.store_config.seats > StandIn::SEATS_WITHOUT;
+            (may_poll && is_large).then_some(())?;
+            return self.collect(now, at, asker, (expected, absent), out);
+        }
         let allowance = match request {
             Request::Witness(_) => &mut open.witnesses[from],
             Request::Text(_) => &mut open.texts[from],
@@ -496,11 +512,7 @@ impl Agent {
         };
         let asker = Asker { copies, ..asker };
         match request {
-            // A host that has used up its polls takes it that its neighbours have too. Without
-            // that, a relay could make every host in turn poll all the others.
-            Request::Collect { expected, absent }
-                if self.segment.is_some() && open.polls[from].count_ones() < MAX_POLLS =>
-            {
+            Request::Collect { expected, absent } if may_poll => {
                 self.collect(now, at, asker, (expected, absent), out);
             }
             Request::Receipt | Request::Collect { .. } => {
@@ -526,12 +538,19 @@ impl Agent {
         out: &mut Outbox,
     ) -> Option<()> {
         let (part, seat) = self.place();
-        let (poll, more) = frame.peek_with_more::<Poll>().filter(|it| it.0.part == part)?;
+        let (poll, more) = frame.peek_with_more::<Poll>()?;
+        let wanted = if poll.part == part {
+            poll.wanted
+        } else {
+            (poll.part.store == part.store).then_some(())?;
+            let others: Vec<(u32, &[u8])> = more.get(Poll::OTHER_PARTS)?;
+            Seats::try_from(others.iter().find(|it| it.0 == part.number)?.1).ok()?
+        };
         self.segment.as_ref().filter(|segment| segment.contains(from))?;
         if !self.has_a_link() && self.may_greet_at <= now {
             self.overhear(now, poll.sweep, frame);
         }
-        poll.wanted.contains(seat).then_some(())?;
+        wanted.contains(seat).then_some(())?;
         let key = self.keyring.iter().find(|held| held.lan.verifies(frame))?.lan;
         let uplink = self.relays.iter().position(|&it| it == poll.relay);
         let polled = Polled {
@@ -541,6 +560,7 @@ impl Agent {
             slot: uplink.or((poll.relay == DIRECT).then_some(MAX_PATHS))?,
             attempt: poll.attempt,
             takes_words: more.get::<()>(Poll::TAKES_FINGERPRINTS).is_some(),
+            is_of_other_part: poll.part != part,
         };
         self.take_cue(now, (poll.sweep, frame.sweep), Cue::Poll(polled), out)
     }
@@ -562,8 +582,10 @@ impl Agent {
         // Polling again takes only milliseconds, so the reply to a collector's first poll is sent
         // once.
         let copies = if poll.attempt == 1 { 1 } else { TUNING.copies };
+        let part = poll.is_of_other_part.then(|| self.place().0.number);
+        let more = More::default().with_any(ToCollector::PART, part);
         out.write(poll.address, copies, |buffer| {
-            poll.key.write(buffer, Kind::ToCollector, poll.collector, &reply, &[]);
+            poll.key.write_with(buffer, (Kind::ToCollector, poll.collector), (&reply, &more), &[]);
         });
         Some(())
     }
@@ -582,11 +604,12 @@ impl Agent {
 
     fn take_for_collection(&mut self, now: Time, frame: Frame<'_>, out: &mut Outbox) -> Option<()> {
         self.segment.as_ref()?;
-        let ToCollector { sweep, seat, receipt } =
-            self.keyring.iter().find_map(|held| held.lan.open(frame))?;
+        self.keyring.iter().find(|held| held.lan.verifies(frame))?;
+        let (ToCollector { sweep, seat, receipt }, more) = frame.peek_with_more()?;
+        let part = more.get(ToCollector::PART).unwrap_or(self.place().0.number);
         let at = self.collections.iter().position(|it| it.sweep == sweep)?;
-        if self.collections[at].take(now, seat, receipt) {
-            let Collection { receipts, askers, .. } = &self.collections[at];
+        for share in self.collections[at].take(now, (part, seat), receipt) {
+            let Share { receipts, askers, .. } = &self.collections[at].shares()[share];
             let late = FromAgent::Collected { sweep, receipts: receipts.clone(), echo: None };
             askers.iter().for_each(|&asker| self.reply(asker, &late, out));
         }
@@ -743,8 +766,7 @@ impl Agent {
         Some(Witness::sign(&self.key, &digest, self.credentials.agent, seal))
     }
 
-    /// Starts collecting the segment's receipts. A relay that asks again has probably lost the
-    /// result, so the result is sent again.
+    /// Starts collecting the segment's receipts, or sends them if that is done.
     fn collect(
         &mut self,
         now: Time,
@@ -752,63 +774,69 @@ impl Agent {
         asker: Asker,
         seats: (Seats, Seats),
         out: &mut Outbox,
-    ) {
-        let (sweep, Some(receipt)) = (self.open[at].id, self.receipt(now, at)) else { return };
+    ) -> Option<()> {
+        let (sweep, receipt, (part, seat)) =
+            (self.open[at].id, self.receipt(now, at)?, self.place());
         let known = self.collections.iter().position(|it| it.sweep == sweep);
         let known = known.unwrap_or_else(|| {
-            let own = Aggregate::single(self.place().1, receipt);
-            self.collections.push(Collection::new(sweep, own));
+            let own = ((part.number, seat), receipt);
+            self.collections.push(Collection::new(sweep, own, asker.via));
             self.collections.len() - 1
         });
-        self.collections[known].ask(now, asker, seats);
-        if self.collections[known].due.is_none() {
-            self.report(known, asker, out);
+        let ready = self.collections[known].ask((now, self.open[at].opened_at), asker, seats);
+        if let Some((reply, asker)) = ready.map(|(it, asker)| (collected(sweep, it, asker), asker))
+        {
+            self.reply(asker, &reply, out);
         }
         self.set_timer();
-    }
-
-    fn poll(&self, collection: usize, attempt: u8, wanted: Seats, out: &mut Outbox) -> Option<()> {
-        let Collection { sweep, ref askers, .. } = self.collections[collection];
-        let relay = match askers.last()?.via {
-            Via::Relay(uplink) => self.uplinks.get(uplink)?.relay.relay,
-            Via::Querier(..) => DIRECT,
-        };
-        let (segment, open) = (self.segment.as_ref()?, &self.open[self.open.position(sweep)?]);
-        let (agent, poll) =
-            (self.credentials.agent, Poll { sweep, part: self.place().0, relay, attempt, wanted });
-        let key = self.keys(open)?.lan;
-        let (signed, to) = (&open.opened.signed, segment.subnet.broadcast);
-        let is_unread =
-            attempt == 1 || wanted.len() > self.collections[collection].receipts.seats().len();
-        self.broadcast_pages((signed, key), (attempt, is_unread), to, out);
-        let sweep = &signed.bytes;
-        out.write(to, POLL_COPIES, |buffer| match signed.sweep.receipt_words() == 0 {
-            true => key.write(buffer, Kind::Poll, agent.0, &poll, sweep),
-            false => {
-                let more = More::default().with(Poll::TAKES_FINGERPRINTS, &());
-                key.write(buffer, Kind::Poll, agent.0, &(&poll, more), sweep);
-            }
-        });
         Some(())
     }
 
-    fn report(&self, collection: usize, asker: Asker, out: &mut Outbox) {
-        let Collection { sweep, receipts, .. } = &self.collections[collection];
-        let (sweep, receipts, echo) = (*sweep, receipts.clone(), Some(asker.stamp));
-        self.reply(asker, &FromAgent::Collected { sweep, receipts, echo }, out);
+    fn poll(
+        &self,
+        collection: &Collection,
+        attempt: u8,
+        mut wanted: BTreeMap<u32, Seats>,
+        out: &mut Outbox,
+    ) -> Option<()> {
+        let relay = match collection.polls_for {
+            Via::Relay(uplink) => self.uplinks.get(uplink)?.relay.relay,
+            Via::Querier(..) => DIRECT,
+        };
+        let (sweep, part) = (collection.sweep, self.place().0);
+        let (segment, open) = (self.segment.as_ref()?, &self.open[self.open.position(sweep)?]);
+        let (agent, key) = (self.credentials.agent, self.keys(open)?.lan);
+        let (signed, to) = (&open.opened.signed, segment.subnet.broadcast);
+        let is_unread = attempt == 1 || collection.lacks_most();
+        self.broadcast_pages((signed, key), (attempt, is_unread), to, out);
+        let mut own = wanted.remove(&part.number).unwrap_or_default();
+        let others = Vec::from_iter(wanted);
+        let runs = split_to_fit(&others, signed.bytes.len() + POLL_BYTES).map(Some);
+        for others in runs.chain(others.is_empty().then_some(None)) {
+            let poll = Poll { sweep, part, relay, attempt, wanted: std::mem::take(&mut own) };
+            let takes_words = (signed.sweep.receipt_words() > 0).then_some(());
+            let more = More::default().with_any(Poll::TAKES_FINGERPRINTS, takes_words);
+            let more = more.with_any(Poll::OTHER_PARTS, others);
+            out.write(to, POLL_COPIES, |buffer| {
+                key.write_with(buffer, (Kind::Poll, agent.0), (&poll, &more), &signed.bytes);
+            });
+        }
+        Some(())
     }
 
     fn reply(&self, asker: Asker, message: &FromAgent, out: &mut Outbox) {
         let agent = self.credentials.agent;
+        let in_place_of = asker.stand_in.map(|it| it.seat);
+        let message = (message, &More::default().with_any(FromAgent::IN_PLACE_OF, in_place_of));
         match asker.via {
             Via::Relay(at) => self
                 .uplinks
                 .get(at)
                 .into_iter()
-                .for_each(|it| it.send(agent, message, asker.copies, out)),
+                .for_each(|it| it.send_with(agent, message, asker.copies, out)),
             Via::Querier(address, key) => {
                 out.write(address, asker.copies, |to| {
-                    key.write(to, Kind::FromAgent, agent.0, message, &[])
+                    key.write_with(to, (Kind::FromAgent, agent.0), message, &[])
                 });
             }
         }
@@ -837,6 +865,10 @@ impl Agent {
             .chain(self.binder.wake_at())
             .fold(self.idle_at, Time::min);
     }
+}
+
+fn collected(sweep: SweepId, share: &Share, asker: Asker) -> FromAgent {
+    FromAgent::Collected { sweep, receipts: share.receipts.clone(), echo: Some(asker.stamp) }
 }
 
 /// Queriers sweep even an idle fleet, so a silence this long means that something is wrong.
@@ -875,10 +907,15 @@ impl Node for Agent {
             if self.collections[at].due.is_some_and(|due| due <= now) {
                 match self.collections[at].step(now) {
                     Step::Poll { attempt, wanted } => {
-                        self.poll(at, attempt, wanted, out);
+                        self.poll(&self.collections[at], attempt, wanted, out);
                     }
                     Step::Report => {
-                        self.collections[at].askers.iter().for_each(|&it| self.report(at, it, out));
+                        let collection = &self.collections[at];
+                        for share in collection.shares() {
+                            for &asker in &share.askers {
+                                self.reply(asker, &collected(collection.sweep, share, asker), out);
+                            }
+                        }
                     }
                 }
             }

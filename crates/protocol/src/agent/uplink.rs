@@ -8,7 +8,7 @@ use crate::{
     Outbox, Time,
     rate_limiter::SweepChecks,
     tuning::TUNING,
-    wire::{Freshness, FromAgent, Kind, LinkKey, Mac},
+    wire::{Freshness, FromAgent, Kind, LinkKey, Mac, More, StandIn},
 };
 
 /// Spreads out the hellos of hosts that start, or lose touch, all at once.
@@ -75,8 +75,18 @@ impl Uplink {
     }
 
     pub fn send(&self, agent: AgentId, message: &FromAgent, copies: u8, out: &mut Outbox) {
+        self.send_with(agent, (message, &More::default()), copies, out);
+    }
+
+    pub fn send_with(
+        &self,
+        agent: AgentId,
+        message: (&FromAgent, &More),
+        copies: u8,
+        out: &mut Outbox,
+    ) {
         out.write(self.relay.address, copies, |buffer| {
-            self.key.write(buffer, Kind::FromAgent, agent.0, message, &[]);
+            self.key.write_with(buffer, (Kind::FromAgent, agent.0), message, &[]);
         });
     }
 
@@ -98,7 +108,9 @@ impl Uplink {
         let hello = FromAgent::Hello { keepalive_s, segment, freshness: self.freshness };
         let copies =
             if seats > CROWD && self.unanswered < SINGLE_HELLOS { 1 } else { TUNING.copies };
-        self.send(agent, &hello, copies, out);
+        let joins_teams = (seats > StandIn::SEATS_WITHOUT).then_some(());
+        let more = More::default().with_any(FromAgent::JOINS_TEAMS, joins_teams);
+        self.send_with(agent, (&hello, &more), copies, out);
         let pause = FIRST_RETRY.mul_f64(1.5_f64.powi(self.unanswered.min(16).into()));
         self.hello_at = now + pause.min(SLOWEST_RETRY).mul_f64(rng.random_range(0.75..1.25));
         if seats > CROWD {

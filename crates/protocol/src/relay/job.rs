@@ -7,11 +7,11 @@
 
 use std::time::Duration;
 
-use tallyproof_registry::{MAX_PATHS, RelayId, RelayView, SecretKey};
+use tallyproof_registry::{AgentId, MAX_PATHS, RelayId, RelayView, SecretKey};
 use tallyproof_sketch::{Fingerprint, QueryMask};
 
 use super::{
-    budget::Budget, paging::Paging, receipts::Receipts, stores::Part, texts::Texts,
+    budget::Budget, paging::Paging, receipts::Receipts, stores::Part, teams::Team, texts::Texts,
     witnesses::Witnesses,
 };
 use crate::{
@@ -20,7 +20,7 @@ use crate::{
     tuning::TUNING,
     wire::{
         Content, DIRECT, FromAgent, Kind, More, PartId, Reply, Request, Route, Seats, SignedSweep,
-        Stamp, Task, ToAgent, Turn, WITNESSES_PER_REPORT, Work,
+        Stamp, StandIn, Task, ToAgent, Turn, WITNESSES_PER_REPORT, Work,
     },
 };
 
@@ -126,6 +126,22 @@ impl Job {
             ask_returned_at: None,
             report_at: None,
         }
+    }
+
+    /// `teams` are all those of its store.
+    pub fn with_teams(mut self, teams: &[Team]) -> Self {
+        if let Goods::Receipts(goods) = &mut self.goods {
+            let own = teams.iter().filter(|it| it.parts.contains(&self.part.number));
+            goods.teams = own.cloned().collect();
+        }
+        self
+    }
+
+    /// Whether this host has been asked to collect in the place of `seat`, and replies as a collector.
+    pub fn heeds_stand_in(&self, seat: u8, agent: AgentId, reply: &FromAgent) -> bool {
+        let Goods::Receipts(goods) = &self.goods else { return false };
+        matches!(reply, FromAgent::Collected { .. } | FromAgent::Short { .. })
+            && goods.stand_in(seat).is_some_and(|(it, _)| it.0 == agent)
     }
 
     pub fn is_for(&self, task: &Task) -> bool {
@@ -501,9 +517,18 @@ impl Job {
             Goods::Witnesses(goods) => (goods.request(seat)?, false),
             Goods::Texts(goods) => (goods.request(seat)?, false),
         };
-        let link = cx.part.link(seat)?;
-        let (address, key) = (link.contact?.address, link.key?);
-        let pages = self.paging.send((seat, copies), (link.agent, address, key), cx, out);
+        let stand_in = match (&self.goods, request) {
+            (Goods::Receipts(goods), Request::Collect { .. }) => goods.stand_in(seat),
+            _ => None,
+        };
+        let own = cx.part.link(seat).and_then(|it| Some((it.agent, it.contact?.address, it.key?)));
+        let (agent, address, key) = stand_in.map(|it| it.0).or(own)?;
+        let stand_in = stand_in.map(|(_, team)| StandIn {
+            seat: self.part.number << u8::BITS | u32::from(seat),
+            first_part: team.parts.start,
+            parts: team.parts.len() as u8,
+        });
+        let pages = self.paging.send((seat, copies), (agent, address, key), cx, out);
         // Pages are of no use without their request.
         let copies = if pages > 0 { copies.max(2) } else { copies };
         let (each, held) = match (&self.goods, request) {
@@ -547,9 +572,9 @@ impl Job {
             ToAgent::Ask { relay: cx.relay, sweep: cx.sweep.id(), stamp, copies, request };
         let more =
             More::default().with_any(ToAgent::ALREADY_HELD, Some(held).filter(|it| !it.is_empty()));
-        out.write(address, copies, |buffer| match more.0.is_empty() {
-            true => key.write(buffer, Kind::ToAgent, link.agent.0, &message, sweep),
-            false => key.write(buffer, Kind::ToAgent, link.agent.0, &(&message, &more), sweep),
+        let more = more.with_any(ToAgent::STAND_IN, stand_in);
+        out.write(address, copies, |buffer| {
+            key.write_with(buffer, (Kind::ToAgent, agent.0), (&message, &more), sweep);
         });
         Some(())
     }

@@ -11,6 +11,7 @@ mod paging;
 mod receipts;
 mod stores;
 mod sweep;
+mod teams;
 mod texts;
 mod witnesses;
 
@@ -359,6 +360,9 @@ impl Relay {
         if task.round == 0 {
             self.supply.give_way(now, task.part.store);
         }
+        let store = task.part.store;
+        let draw = || self.stores.draw_teams(now, sweep.signed.id(), store);
+        let teams = sweep.teams.entry(store).or_insert_with(draw);
         let (part, budget) = self.stores.part(task.part)?;
         let cx = Context {
             now,
@@ -370,7 +374,7 @@ impl Relay {
         };
         let job = match sweep.jobs.iter().position(|job| job.is_for(&task)) {
             Some(known) => &mut sweep.jobs[known],
-            None => sweep.jobs.push_mut(Job::new(&task, &cx)),
+            None => sweep.jobs.push_mut(Job::new(&task, &cx).with_teams(teams)),
         };
         job.is_doubted = sweep.is_doubted;
         let replies = job.take_order(route, task, &cx);
@@ -417,9 +421,9 @@ impl Relay {
         let agent = AgentId(frame.id);
         let opened = self.stores.link(agent).and_then(|(place, link)| {
             let key = link.derive_key(&self.key, &self.view)?;
-            Some((place, link, key, key.open(frame)?))
+            Some((place, link, key, key.verifies(frame).then(|| frame.peek_with_more())??))
         });
-        let Some(((part, seat), link, key, message)) = opened else {
+        let Some(((part, seat), link, key, (message, more))) = opened else {
             return self.take_from_departed(from, frame, out);
         };
         let (id, echo) = match message {
@@ -429,7 +433,8 @@ impl Relay {
             }
             FromAgent::Hello { keepalive_s, segment, freshness } => {
                 let contact = Contact { address: from, segment };
-                let hello = Hello { contact, keepalive_s, freshness };
+                let joins_teams = more.get::<()>(FromAgent::JOINS_TEAMS).is_some();
+                let hello = Hello { contact, keepalive_s, freshness, joins_teams };
                 let (before, was_overdue) = (link.contact, link.hello_due_at < now);
                 link.take_hello(now, hello, (&self.view, self.seed), out);
                 self.has_new_contact |= link.contact != before;
@@ -451,8 +456,13 @@ impl Relay {
             self.stores.part(part)?.1.take_echo(now, (part, seat), stamp);
         }
 
+        let stand_in = more.get(FromAgent::IN_PLACE_OF).map(|it| PartId::of(part.store, it));
+        let (part, seat) = stand_in.unwrap_or((part, seat));
+        let is_for_it = |job: &&mut Job| {
+            job.part == part && (stand_in.is_none() || job.heeds_stand_in(seat, agent, &message))
+        };
         let Some(at) = find(&self.sweeps, id) else {
-            return self.take_late(now, (id, part, seat), &message);
+            return self.take_late(now, (id, seat), is_for_it, &message);
         };
         let RelayedSweep { signed, jobs, arrived_at, is_answered, is_doubted, .. } =
             &mut self.sweeps[at];
@@ -462,7 +472,7 @@ impl Relay {
             self.last_answered = Some(signed.sweep.serial);
         }
         (!*is_doubted).then_some(())?;
-        let jobs = jobs.iter_mut().filter(|job| job.part == part);
+        let jobs = jobs.iter_mut().filter(is_for_it);
         let (part, budget) = self.stores.part(part)?;
         let mut cx = Context {
             now,
@@ -488,12 +498,13 @@ impl Relay {
     fn take_late(
         &mut self,
         now: Time,
-        (id, part, seat): (SweepId, PartId, u8),
+        (id, seat): (SweepId, u8),
+        is_for_it: impl Fn(&&mut Job) -> bool,
         reply: &FromAgent,
     ) -> Option<()> {
         let sweep = self.listening.iter_mut().rfind(|it| it.signed.id() == id)?;
-        let job = sweep.jobs.iter_mut().find(|it| it.part == part)?;
-        let (relay, (part, budget)) = (self.view.relay, self.stores.part(part)?);
+        let job = sweep.jobs.iter_mut().find(is_for_it)?;
+        let (relay, (part, budget)) = (self.view.relay, self.stores.part(job.part)?);
         job.take_reply(
             seat,
             reply,

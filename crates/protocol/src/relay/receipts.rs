@@ -8,6 +8,7 @@ use tallyproof_sketch::Receipt;
 use super::{
     job::{Context, Wanted},
     stores::Part,
+    teams::{self, Addressee, Team},
 };
 use crate::{
     Time,
@@ -38,6 +39,8 @@ pub struct Receipts {
     /// Whether the store has no time to find out that a collector is slow or dead, and so gets two.
     is_far: bool,
     segments: Vec<Segment>,
+    /// Those that the part is in.
+    pub teams: Vec<Team>,
     /// The hosts whose address is known, less the absent ones that have stopped saying hello.
     in_reach: Seats,
     isolated: Seats,
@@ -62,6 +65,8 @@ struct Segment {
     members: Seats,
     /// The hosts to make collectors, best first.
     candidates: Vec<u8>,
+    /// The position in `teams` of the team whose stand-ins take their places.
+    team: Option<usize>,
 }
 
 impl Receipts {
@@ -104,13 +109,19 @@ impl Receipts {
     fn plan(&mut self, expected: Seats, absent: Seats, cx: &Context<'_>) {
         let overdue = cx.part.seats_where(|it| it.hello_due_at < cx.now) - expected;
         let in_reach = cx.part.seats_where(|it| it.contact.is_some()) - overdue;
-        let segment = |members: Seats| {
+        let segment = |(id, members): (u32, Seats)| {
             let candidates = [expected, absent].map(|it| it & members & in_reach);
             let candidates = candidates.into_iter().find(|it| !it.is_empty()).unwrap_or_default();
-            Segment { members, candidates: draw_collectors(candidates, cx) }
+            // Stand-ins are drawn without the order, and so among hosts that may be switched off.
+            let is_open = (members & absent).len() * 2 <= members.len();
+            let team = self.teams.iter().position(|it| is_open && it.segment == id);
+            let mut candidates = draw_collectors(candidates, cx);
+            candidates.truncate(if cx.part.is_crowded() { teams::COLLECTORS } else { usize::MAX });
+            Segment { members, candidates, team }
         };
         let capacity = Aggregate::capacity(cx.sweep.sweep.receipt_bits());
-        let shares = cx.part.segments().into_values().flat_map(|it| divide(it, capacity));
+        let shares = (cx.part.segments().into_iter())
+            .flat_map(|(id, all)| divide(all, capacity).map(move |it| (id, it)));
         self.segments = shares.map(segment).collect();
         (self.in_reach, self.timeouts, self.is_silent) = (in_reach, 0, false);
     }
@@ -165,7 +176,7 @@ impl Receipts {
     pub fn wanted(&self) -> Wanted {
         let (missing, timeouts) = (self.missing(), self.timeouts);
         let (mut collectors, mut polled) = (Seats::default(), Seats::default());
-        for Segment { members, candidates } in
+        for Segment { members, candidates, .. } in
             self.segments.iter().filter(|_| self.method == Method::OverLan)
         {
             let answered = (*members & self.collectors).len();
@@ -240,6 +251,14 @@ impl Receipts {
         let missing = *members & self.missing();
         let expected = (missing & self.expected) - self.isolated;
         (Request::Collect { expected, absent: missing - expected }, self.expected.contains(seat))
+    }
+
+    /// The host that collects in the place of this one, if another does.
+    pub fn stand_in(&self, collector: u8) -> Option<(Addressee, &Team)> {
+        let segment = self.segments.iter().find(|it| it.members.contains(collector))?;
+        let team = &self.teams[segment.team?];
+        let nth = segment.candidates.iter().position(|&it| it == collector)?;
+        Some((*team.stand_ins.get(nth)?, team))
     }
 
     /// What the relay has of the hosts in the latest order.

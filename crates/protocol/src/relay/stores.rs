@@ -7,10 +7,13 @@ use tallyproof_registry::{AgentId, RelayId, RelayView, SecretKey, StoreId};
 
 use super::budget::Budget;
 use super::elsewhere::Elsewhere;
+use super::teams::{self, Team};
 use crate::{
     Outbox, Time,
     tuning::TUNING,
-    wire::{Freshness, Greeting, KeyVersions, Kind, LinkKey, PartId, Seats, ToAgent},
+    wire::{
+        Freshness, Greeting, KeyVersions, Kind, LinkKey, PartId, Seats, StandIn, SweepId, ToAgent,
+    },
 };
 
 /// The copies of a hello that come within this time share one welcome.
@@ -51,6 +54,8 @@ pub struct Part {
     links: Vec<AgentLink>,
     /// The hosts that have been probed since the store last replied, and when that began.
     pub probed: (Seats, Time),
+    /// Whether its store is so large that each poll disturbs many hosts of other parts.
+    is_crowded: bool,
 }
 
 #[derive(Clone)]
@@ -64,6 +69,8 @@ pub struct AgentLink {
     elsewhere: Elsewhere,
     /// How many collectors in a row have not heard it.
     pub lan_misses: u8,
+    /// Whether its last hello said that it knows of [`teams`].
+    pub joins_teams: bool,
     /// How much earlier than most of the relay's agents it is to say hello.
     hello_lead: Duration,
     /// A running agent will have said hello again by this time.
@@ -81,6 +88,7 @@ pub struct Hello {
     pub contact: Contact,
     pub keepalive_s: u16,
     pub freshness: Freshness,
+    pub joins_teams: bool,
 }
 
 impl Stores {
@@ -90,6 +98,8 @@ impl Stores {
         for served in &view.stores {
             self.budgets
                 .insert(served.store, old.budgets.remove(&served.store).unwrap_or_default());
+            let last_seat = served.agents.iter().map(|it| it.1).max().unwrap_or(0);
+            let last_part = PartId::of(served.store, last_seat).0;
             for &(agent, seat) in &served.agents {
                 let hello_lead =
                     HELLOS_APART * seat.saturating_sub(u8::MAX.into()).div_ceil(HELLOS_AT_ONCE);
@@ -97,7 +107,7 @@ impl Stores {
                 let link =
                     old.link(agent).map_or(AgentLink::new(agent), |(_, known)| known.clone());
                 let link = AgentLink { hello_lead, ..link };
-                let part = self.parts.entry(id).or_default();
+                let part = self.parts.entry(id).or_insert_with(|| Part::beside(last_part));
                 part.links.insert(part.seats.position(seat), link);
                 part.seats.insert(seat);
                 places.insert(agent, (id, seat));
@@ -109,6 +119,11 @@ impl Stores {
     /// A part, and the budget that it shares with the rest of its store.
     pub fn part(&mut self, id: PartId) -> Option<(&mut Part, &mut Budget)> {
         self.parts.get_mut(&id).zip(self.budgets.get_mut(&id.store))
+    }
+
+    pub fn draw_teams(&self, now: Time, sweep: SweepId, store: StoreId) -> Vec<Team> {
+        let parts = self.parts.range(PartId::of(store, 0).0..=PartId::of(store, u32::MAX).0);
+        teams::draw(now, sweep, parts.filter(|it| it.1.is_crowded).map(|it| (it.0.number, it.1)))
     }
 
     /// The agent's part and seat, and the link to it.
@@ -132,6 +147,16 @@ impl Stores {
 }
 
 impl Part {
+    /// One with no hosts yet, of the store that ends with `last`.
+    pub fn beside(last: PartId) -> Self {
+        let is_crowded = last >= PartId::of(last.store, StandIn::SEATS_WITHOUT).0;
+        Self { is_crowded, ..Self::default() }
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        self.is_crowded
+    }
+
     /// For a querier's own jobs, which link only the hosts that they ask.
     pub fn add(&mut self, seat: u8, agent: AgentId, contact: Contact, key: LinkKey) {
         if let Some(link) = self.link_mut(seat) {
@@ -142,6 +167,10 @@ impl Part {
             self.links.insert(self.seats.position(seat), link);
             self.seats.insert(seat);
         }
+    }
+
+    pub fn links(&self) -> &[AgentLink] {
+        &self.links
     }
 
     pub fn link(&self, seat: u8) -> Option<&AgentLink> {
@@ -185,6 +214,7 @@ impl AgentLink {
             moved_from,
             elsewhere: Elsewhere::default(),
             lan_misses,
+            joins_teams: false,
             hello_lead: Duration::ZERO,
             hello_due_at,
             next_welcome_at,
@@ -199,10 +229,11 @@ impl AgentLink {
     pub fn take_hello(
         &mut self,
         now: Time,
-        Hello { contact, keepalive_s, freshness: Freshness { nonce, cookie: echoed } }: Hello,
+        Hello { contact, keepalive_s, freshness, joins_teams }: Hello,
         (view, seed): (&RelayView, u64),
         out: &mut Outbox,
     ) -> Option<()> {
+        let Freshness { nonce, cookie: echoed } = freshness;
         if self.contact.is_some_and(|known| (known, self.keepalive_s) != (contact, keepalive_s)) {
             let (key, period) = (self.key?, now.micros / COOKIE_PERIOD.as_micros() as u64);
             let [cookie, earlier] = [period, period.wrapping_sub(1)]
@@ -220,7 +251,7 @@ impl AgentLink {
         self.moved_from = before.filter(|&it| it != contact.address).or(self.moved_from);
         self.elsewhere.forget(contact.address);
         self.moved_from.into_iter().for_each(|it| self.elsewhere.note(it));
-        self.keepalive_s = keepalive_s;
+        (self.keepalive_s, self.joins_teams) = (keepalive_s, joins_teams);
         self.hello_due_at = now + 2 * Duration::from_secs(keepalive_s.max(1).into());
         if self.next_welcome_at <= now {
             (self.next_welcome_at, self.nonce) = (now + WELCOME_GAP, nonce);

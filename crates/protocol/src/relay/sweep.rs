@@ -2,12 +2,13 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use tallyproof_registry::{RelayId, RelayView, verify_each};
+use tallyproof_registry::{RelayId, RelayView, StoreId, verify_each};
 use tallyproof_sketch::{PerWitness, Report};
 
 use super::{
     job::Job,
     neighbours::{Above, Link, Neighbours},
+    teams::Team,
 };
 use crate::{
     Outbox, Time,
@@ -32,6 +33,8 @@ pub struct RelayedSweep {
     pub takeovers: u8,
     pub arrived_at: Time,
     pub jobs: Vec<Job>,
+    /// Those of each store that has had a job.
+    pub teams: BTreeMap<StoreId, Vec<Team>>,
     /// Whether any host has replied. None does if the sweep is an old one that they have all seen.
     pub is_answered: bool,
     /// Whether it followed so many unanswered sweeps that it may be a recording.
@@ -80,6 +83,7 @@ impl RelayedSweep {
             order_key,
             arrived_at: now,
             jobs,
+            teams: BTreeMap::new(),
             is_answered: false,
             is_doubted: false,
             requests: 0,
@@ -124,7 +128,7 @@ impl RelayedSweep {
     /// Keeps only what it takes to pass up late receipts. `None` if none can come this way.
     pub fn into_listener(mut self) -> Option<Self> {
         self.jobs.retain_mut(Job::stop_asking);
-        (self.orders, self.seen, self.verified) = Default::default();
+        (self.orders, self.seen, self.verified, self.teams) = Default::default();
         self.set_timer();
         Some(self).filter(|it| !it.is_doubted && (!it.jobs.is_empty() || !it.quotas.is_empty()))
     }

@@ -118,7 +118,10 @@ impl<'a> Frame<'a> {
 
     /// Like [`Self::peek`], with the extensions that follow the message.
     pub fn peek_with_more<T: DeserializeOwned>(self) -> Option<(T, More)> {
-        More::after(&self.authenticated[HEADER_BYTES..])
+        // Every host of a segment does this for every poll, so the extensions are copied in one go.
+        let (message, rest) =
+            postcard::take_from_bytes(&self.authenticated[HEADER_BYTES..]).ok()?;
+        Some((message, More(postcard::from_bytes::<&[u8]>(rest).unwrap_or_default().to_vec())))
     }
 }
 
@@ -205,6 +208,20 @@ impl LinkKey {
         let mac = self.mac(&to[start..]);
         to.extend_from_slice(&mac);
         to.extend_from_slice(sweep);
+    }
+
+    /// The same, with extensions after the message if there are any.
+    pub fn write_with(
+        &self,
+        to: &mut Vec<u8>,
+        (kind, id): (Kind, u32),
+        (message, more): (&impl Serialize, &More),
+        sweep: &[u8],
+    ) {
+        match more.0.is_empty() {
+            true => self.write(to, kind, id, message, sweep),
+            false => self.write(to, kind, id, &(message, more), sweep),
+        }
     }
 
     pub fn verifies(&self, frame: Frame<'_>) -> bool {

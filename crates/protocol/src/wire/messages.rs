@@ -1,6 +1,6 @@
 //! The messages, from the querier down to the agents and back.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, ops::Range};
 
 use arrayvec::ArrayVec;
 use constant_time_eq::constant_time_eq;
@@ -238,6 +238,30 @@ pub enum Request {
     Text(WitnessRequest),
 }
 
+/// Makes a host the collector for a part that need not be its own.
+///
+/// Every host of a segment receives every poll. So in a large store a few parts form a *team*, and one
+/// host polls for them all as soon as any of them is asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StandIn {
+    /// The store's seat in whose place it collects. Its replies name that.
+    pub seat: u32,
+    /// The number of the team's first part, and how many it has.
+    pub first_part: u32,
+    pub parts: u8,
+}
+
+impl StandIn {
+    /// A store with up to this many seats has so few parts that each may poll for itself.
+    pub const SEATS_WITHOUT: u32 = 1024;
+
+    pub const MAX_PARTS: u8 = 32;
+
+    pub fn team(self) -> Range<u32> {
+        self.first_part..self.first_part.saturating_add(self.parts.min(Self::MAX_PARTS).into())
+    }
+}
+
 /// From a collector to its segment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Poll {
@@ -252,6 +276,9 @@ pub struct Poll {
 impl Poll {
     /// The extension by which a collector says that it can fold receipts with fingerprints.
     pub const TAKES_FINGERPRINTS: u8 = 1;
+
+    /// The extension of a [`StandIn`]'s poll, with the numbers of other parts and their wanted seats.
+    pub const OTHER_PARTS: u8 = 2;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -259,6 +286,11 @@ pub struct ToCollector {
     pub sweep: SweepId,
     pub seat: u8,
     pub receipt: Receipt,
+}
+
+impl ToCollector {
+    /// The extension that has the number of the host's part, if that is not the collector's.
+    pub const PART: u8 = 1;
 }
 
 /// From an agent to a relay.
@@ -373,9 +405,18 @@ pub struct Readings {
 impl ToAgent {
     /// The extension of a request for witnesses that has the queries whose witnesses have come.
     pub const ALREADY_HELD: u8 = 1;
+
+    /// The extension of a request to collect that has a [`StandIn`].
+    pub const STAND_IN: u8 = 2;
 }
 
 impl FromAgent {
+    /// The extension of a hello by which a host says that it can be a [`StandIn`], and answers their polls.
+    pub const JOINS_TEAMS: u8 = 1;
+
+    /// The extension of a [`StandIn`]'s reply, with the seat in whose place it was asked.
+    pub const IN_PLACE_OF: u8 = 2;
+
     /// The sweep that it answers, and the stamp that it echoes.
     pub fn answers(&self) -> Option<(SweepId, Option<Stamp>)> {
         match *self {

@@ -1,5 +1,7 @@
 //! Store LANs carry traffic, and can never change a count.
 
+mod teams;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{

@@ -187,7 +187,7 @@ impl Direct {
         paths: &Paths,
     ) -> &mut Asked {
         self.asked.get_or_insert_with(part, || Asked {
-            links: Part::default(),
+            links: Part::beside(topology.parts[topology.parts_beside(part).end - 1].id),
             receipts: Chore::default(),
             witnesses: Chore::default(),
             method: topology.method(part),
@@ -487,8 +487,11 @@ impl OpenSweep {
                 let budget = paths.budgets.get(&self.flows[part].outlook.store);
                 let is_full = is_loaded && budget.is_some_and(|it| it.has_queued(now));
                 let hosts = asked.receipts.seats.len();
+                // The more parts a store has, the more hosts each poll disturbs.
+                let many = MANY.max(2 * topology.parts_beside(part).len());
                 asked.has_collectors = asked.method == Method::OverLan
-                    && if asked.is_rushed { is_full && hosts > 4 * MANY } else { hosts > MANY };
+                    && hosts > many
+                    && (!asked.is_rushed || is_full && hosts > 4 * MANY);
                 let guesses = topology
                     .agents(part, taken)
                     .filter_map(|it| Some((it, paths.second_guess(it)?)));
