@@ -124,7 +124,16 @@ mod tests {
         }
         let [matched, failed, not_matched, silent] = [&[0, 1][..], &[2, 3], &[4, 5], &[6]].map(ids);
         let (answer, registry) = (QueryId::default(), registry.into());
-        Late { answer, registry, matched, failed, not_matched, silent, is_complete }
+        Late {
+            answer,
+            registry,
+            matched,
+            failed,
+            not_matched,
+            silent,
+            is_complete,
+            had_only_new_routes: false,
+        }
     }
 
     fn lists(record: &LateRecord) -> [String; 3] {

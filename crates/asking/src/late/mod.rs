@@ -46,8 +46,8 @@ const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
 const LOST: &str = "the querier that was listening for late hosts was lost";
-const REROUTED: &str = "the registry changed while the querier listened for late hosts, as when a \
-    host or a store is moved, so relays may have dropped a late verdict";
+const REROUTED: &str = "the registry changed while the querier listened for late hosts or shortly \
+    before, as when a host or a store is moved, so a late verdict may have been lost";
 const NEVER_KEPT: &str = "the answer is from a release that did not listen for late hosts";
 
 /// The most records that wait for the monitors to read them.

@@ -10,7 +10,7 @@ use tallyproof_sketch::{QueryId, Verdict};
 
 use super::{
     Querier,
-    pings::Pings,
+    fleet_state::FleetState,
     receipts::{Presence, Receipts},
     scope::Scope,
 };
@@ -34,17 +34,28 @@ pub struct Late {
     pub silent: Vec<AgentId>,
     /// False if the querier was frozen or cut off, or a store was too slow to be asked in full.
     pub is_complete: bool,
+    /// Whether every route that lasted to some silent host was too new for that host to know of it.
+    pub had_only_new_routes: bool,
 }
 
 impl Late {
     /// For an answer that lacks no host.
     pub(super) fn of_nobody(answer: QueryId, registry: Arc<Registry>) -> Self {
         let [matched, failed, not_matched, silent] = Default::default();
-        Self { answer, registry, matched, failed, not_matched, silent, is_complete: true }
+        Self {
+            answer,
+            registry,
+            matched,
+            failed,
+            not_matched,
+            silent,
+            is_complete: true,
+            had_only_new_routes: false,
+        }
     }
 
-    /// Whether the silent hosts are still reached as they were, in the newest version that has been
-    /// published. Relays follow that before sweeps do, and drop the receipts of a host that it has
+    /// Whether the silent hosts knew of their relays, and are still reached as they were in the newest version
+    /// that has been published. Relays follow that before sweeps do, and drop the receipts of a host that it has
     /// taken from them.
     pub fn is_undisturbed_by(&self, newest: &Registry) -> bool {
         let old = &*self.registry;
@@ -62,8 +73,9 @@ impl Late {
             (&old.queriers, &old.rotations) == (&newest.queriers, &newest.rotations)
                 && way_to(old, store) == way_to(newest, store)
         };
-        old.version == newest.version
-            || (self.silent.iter().all(is_member) && stores.into_iter().all(is_same_way))
+        !self.had_only_new_routes
+            && (old.version == newest.version
+                || (self.silent.iter().all(is_member) && stores.into_iter().all(is_same_way)))
     }
 }
 
@@ -98,12 +110,27 @@ impl Listener {
         Self { answers, index, scope, unheard, first_ping, was_frozen: false }
     }
 
-    /// A record for each of its answers.
-    pub fn close(self, receipts: &Receipts, was_awake: bool, pings: &Pings) -> Vec<Late> {
+    /// A record for each of its answers. Their sweep began at `began`.
+    pub fn close(
+        self,
+        receipts: &Receipts,
+        (began, was_awake): (Time, bool),
+        fleet: &FleetState,
+    ) -> Vec<Late> {
+        let has_held =
+            |route: &Route| route.iter().all(|&it| fleet.pings.has_lasted(it, self.first_ping));
+        let was_known = |store, route: &Route| {
+            route.last().is_some_and(|&it| fleet.changed_paths.was_known(began, store, it))
+        };
         let is_complete = self.has_heard_all(receipts)
-            || (was_awake && !self.was_frozen && self.could_have_heard_all(receipts, pings));
-        let late = self.so_far(receipts);
-        self.answers.iter().map(|&answer| Late { answer, is_complete, ..late.clone() }).collect()
+            || (was_awake
+                && !self.was_frozen
+                && self.could_have_heard_all(receipts, |_, it| has_held(it)));
+        let had_only_new_routes = is_complete
+            && !self
+                .could_have_heard_all(receipts, |store, it| has_held(it) && was_known(store, it));
+        let late = Late { is_complete, had_only_new_routes, ..self.so_far(receipts) };
+        self.answers.iter().map(|&answer| Late { answer, ..late.clone() }).collect()
     }
 
     pub fn has_heard_all(&self, receipts: &Receipts) -> bool {
@@ -111,18 +138,22 @@ impl Listener {
         self.unheard.iter().all(is_heard)
     }
 
-    /// Whether each host that it still lacks has had a route to this querier all along, and was asked.
+    /// Whether each host that it still lacks has had a route that `is_sound`, and was asked.
     /// Relays ask only a few hosts of a store that is far behind. So if a few of a part come late and
     /// most do not, the rest may never have had the question.
-    fn could_have_heard_all(&self, receipts: &Receipts, pings: &Pings) -> bool {
-        let has_held =
-            |route: &Route| route.iter().all(|&it| pings.has_lasted(it, self.first_ping));
+    fn could_have_heard_all(
+        &self,
+        receipts: &Receipts,
+        is_sound: impl Fn(StoreId, &Route) -> bool,
+    ) -> bool {
         self.unheard.iter().all(|&(part, seats)| {
             let [heard, unheard] =
                 [Presence::Heard, Presence::Unheard].map(|it| receipts.seats(part, it));
             let was_only_probed = !(seats & heard).is_empty()
                 && (seats & unheard).len() > heard.len().max(TUNING.few_hosts);
-            let has_a_route = || receipts.topology.routes(part).iter().any(has_held);
+            let store = receipts.topology.parts[part].id.store;
+            let has_a_route =
+                || receipts.topology.routes(part).iter().any(|it| is_sound(store, it));
             (seats - heard).is_empty() || (!was_only_probed && has_a_route())
         })
     }
@@ -152,13 +183,14 @@ impl Listener {
             not_matched: hosts(Some(Verdict::NoMatch)),
             silent: hosts(None),
             is_complete: false,
+            had_only_new_routes: false,
         }
     }
 }
 
 impl Querier {
-    /// Call it several times a second. A querier that has been frozen may have lost receipts.
-    pub fn note_awake(&mut self, now: Time) {
+    /// For each round of pings. A querier that has been frozen may have lost receipts.
+    pub(super) fn note_awake(&mut self, now: Time) {
         if self.awake_at.replace(now).is_some_and(|at| now - at >= TUNING.long_patience) {
             let sweeps = self.sweeps.iter_mut().chain(&mut self.closed);
             sweeps.flat_map(|it| &mut it.listeners).for_each(|it| it.was_frozen = true);

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use tallyproof_protocol::{LATE_WITHIN, Late, Outbox};
-use tallyproof_registry::{AgentId, Edit, StoreId};
+use tallyproof_registry::{AgentId, Edit, Settings, StoreId};
 
 use crate::world::{World, assert_exactly, key, ms, port};
 
@@ -81,8 +81,7 @@ fn is_complete(relays: usize, mut is_awake: impl FnMut(&mut World, u32) -> bool)
     for tick in 0..130 {
         if is_awake(&mut world, tick) {
             let mut out = Outbox::default();
-            world.querier.note_awake(world.now);
-            world.querier.ping(&mut out);
+            world.querier.gauge_reach(world.now, &mut out);
             world.send(0, &mut out);
         }
         world.pass(ms(100));
@@ -152,6 +151,31 @@ fn nor_is_it_if_the_host_or_its_store_has_been_moved() {
         let key = world.registry.agents[0].key;
         vec![Edit::RemoveAgent(AgentId(0)), Edit::AddAgent { host, store, region, key }]
     }));
+}
+
+#[test]
+fn nor_is_it_while_the_hosts_of_a_store_that_was_moved_may_not_know_their_relays() {
+    let may_be_complete = |kept: usize, wait_s: u64| {
+        let mut world = World::new(120, 24, 3, 3);
+        let (old, all) = (world.store_relays(0), world.registry.lowest_relays());
+        let new = old[..kept].iter().chain(all.iter().filter(|it| !old.contains(it)));
+        let edits = [Edit::MoveStore(StoreId(0), new.take(3).copied().collect())];
+        let mut next = (*world.registry).clone();
+        next.amend(next.amendment(&edits));
+        world.querier.expect_registry(&next);
+        world.amend(&edits);
+        world.unplug(|n| n == 0);
+        world.ask("n < 0");
+        world.wait(wait_s);
+        let answer = world.ask("n < 30");
+        world.wait(13);
+        let late = world.late.iter().find(|it| it.answer == answer.id).unwrap();
+        late.is_complete && late.is_undisturbed_by(&world.registry)
+    };
+    let settled_s = u64::from(Settings::default().check_in_s) + 60;
+    let found =
+        [(0, 8), (1, 8), (0, settled_s)].map(|(kept, wait_s)| may_be_complete(kept, wait_s));
+    assert_eq!(found, [false, true, true]);
 }
 
 /// For ten answers while a store of 100 is 5 s late, whether the record is complete and how many it lacks.

@@ -2,12 +2,12 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use rustix::process::Signal;
-use serde_json::json;
+use serde_json::{Value, json};
 use tallyproof_relay::RelayConfig;
 
 use crate::rig::{Rig, eventually};
 
-fn await_newest_registry(rig: &Rig) {
+pub fn await_newest_registry(rig: &Rig) {
     eventually("the newest registry is in force", || {
         let status = rig.get("/v1/status");
         status["registry_version"] == status["registry_version_in_force"]
@@ -56,6 +56,18 @@ fn relays_get_no_paths_until_they_have_been_seen_to_work() {
     assert_eq!(rig.relay("r3")["state"], "waiting");
 }
 
+/// How many hosts a saved answer heard, but for those that its evidence puts down to the direct path.
+fn heard_as_usual(rig: &Rig) -> Option<u64> {
+    let answer: Value = rig.client.ask("true").and_then(|it| it.json()).ok()?;
+    (answer["saved"] == true).then_some(())?;
+    let evidence = rig.client.get(&format!("/v1/queries/{}/evidence", answer["id"].as_str()?));
+    let coverage = evidence.and_then(|it| it.success()?.json::<Value>()).ok()?["coverage"].take();
+    Some(
+        coverage["fleet"]["heard"].as_u64()?
+            - coverage["direct_path"]["heard"].as_u64().unwrap_or(0),
+    )
+}
+
 #[test]
 fn hosts_that_enrol_before_any_relay_has_a_place_are_heard_once_one_has() {
     let mut rig = Rig::start(3, 0, 0);
@@ -67,7 +79,19 @@ fn hosts_that_enrol_before_any_relay_has_a_place_are_heard_once_one_has() {
     assert!(code != 0 || answer["count"] == 2, "{answer}");
     rig.launch("r0");
     rig.await_placed("r0");
+    await_newest_registry(&rig);
+    let stores = rig.get("/v1/stores")["stores"].take();
+    assert_eq!(json!([0, 1].map(|at| &stores[at]["relays"])), json!([["r0"], ["r0"]]));
     rig.await_hosts(0, 2);
+    // Until a relay has brought them, they are heard as usual without one.
+    eventually("both hosts depend on the relay", || {
+        heard_as_usual(&rig);
+        rig.signal("r0", Signal::STOP);
+        let without_it = heard_as_usual(&rig);
+        rig.signal("r0", Signal::CONT);
+        without_it == Some(0)
+    });
+    eventually("the relay brings both hosts", || heard_as_usual(&rig) == Some(2));
 }
 
 #[test]

@@ -115,8 +115,15 @@ impl ChangedPaths {
 
     /// Whether the store's hosts and the relay must both have known of their path at this time.
     pub fn is_settled(&self, at: Time, store: StoreId, relay: RelayId) -> bool {
-        [Change::Path(store, relay), Change::Address(relay), Change::Unknown]
-            .iter()
-            .all(|change| self.settled_at.get(change).is_none_or(|&settled_at| settled_at <= at))
+        self.was_known(at, store, relay) && self.is_over(at, Change::Unknown)
+    }
+
+    /// The same, by the changes that this querier has seen.
+    pub fn was_known(&self, at: Time, store: StoreId, relay: RelayId) -> bool {
+        self.is_over(at, Change::Path(store, relay)) && self.is_over(at, Change::Address(relay))
+    }
+
+    fn is_over(&self, at: Time, change: Change) -> bool {
+        self.settled_at.get(&change).is_none_or(|&settled_at| settled_at <= at)
     }
 }

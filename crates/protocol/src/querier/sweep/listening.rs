@@ -34,6 +34,6 @@ impl OpenSweep {
         let was_awake = !self.is_cut_short && now - self.listens_until() < TUNING.long_patience;
         let receipts = &*self.receipts;
         let done = self.listeners.extract_if(.., |it| is_time || it.has_heard_all(receipts));
-        done.flat_map(|it| it.close(receipts, was_awake, &fleet.pings)).collect()
+        done.flat_map(|it| it.close(receipts, (self.started_at, was_awake), fleet)).collect()
     }
 }

@@ -74,6 +74,7 @@ pub struct PoorAnswers {
 impl Querier {
     /// Like [`Self::ping`], and says how the earlier pings have fared.
     pub fn gauge_reach(&mut self, now: Time, out: &mut Outbox) -> Reach {
+        self.note_awake(now);
         self.takeover.heir.forget_old(now);
         let stores = self.stores_with_a_route();
         if stores < self.topology.stores().count() {
