@@ -1,7 +1,7 @@
 //! The uplinks of one process's stores. Only there does all of a store's traffic meet, so that process
 //! queues, loses and delays it in both directions.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rand::{RngExt, rngs::SmallRng};
 use tallyproof_registry::{AgentId, StoreId};
@@ -75,6 +75,16 @@ impl Uplinks {
             }
         }
         (kept, (due_us - self.start_unix_us).div_ceil(self.tick_us))
+    }
+
+    /// The same for what is sent now, with the time at which it arrives. `None` if no copy does.
+    pub fn carry(
+        &mut self,
+        way: (Direction, usize),
+        datagram: (&[u8], u8),
+    ) -> Option<(u8, Instant)> {
+        let (kept, due_tick) = self.cross(self.start.elapsed().as_micros() as u64, way, datagram);
+        (kept > 0).then(|| (kept, self.start + Duration::from_micros(due_tick * self.tick_us)))
     }
 
     pub fn carries_check_in(&mut self, seat: usize) -> bool {
