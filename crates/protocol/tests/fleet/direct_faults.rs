@@ -1,6 +1,6 @@
 //! Hidden hosts whose path with no relay is slow, blocked or out of date.
 
-use std::collections::BTreeSet;
+use std::{cell::Cell, collections::BTreeSet, rc::Rc};
 
 use tallyproof_protocol::{
     Time, Topology,
@@ -469,4 +469,37 @@ fn measure_how_often_relays_can_hide_a_host_that_is_just_back() {
         };
         println!("{hosts} back: {} of {draws} are too low", (0..draws).filter(is_too_low).count());
     }
+}
+
+/// All hosts boot in one instant. As with 400,000, the querier needs 10 s to read a knock from each, and
+/// its buffer holds a tenth of them.
+#[test]
+fn a_fleet_whose_first_knocks_overflow_the_querier_is_counted_meanwhile_and_gets_its_paths() {
+    const HOSTS: usize = 1000;
+    let mut world = World::with_stores(HOSTS, 50, 12, 3, 1);
+    open_quickly(&mut world);
+    world.restart_querier(2);
+    let (mut free_at, dropped) = (world.now, Rc::new(Cell::new(0)));
+    let overflow = Rc::clone(&dropped);
+    world.queue = Box::new(move |sent| {
+        if !is_direct(sent) || !matches!(sent.message(Kind::FromAgent), Some(FromAgent::Knock(_))) {
+            return Some(ms(0));
+        }
+        let queued = Some(free_at - sent.now).filter(|&it| it < ms(1000));
+        overflow.set(overflow.get() + usize::from(queued.is_none()));
+        free_at = sent.now + queued? + ms(10);
+        queued
+    });
+    world.agents = Vec::from_iter((0..HOSTS).map(|n| world.new_agent(n)));
+    let began = world.now;
+    while !world.agents.iter().all(|it| it.is_linked()) {
+        world.wait(1);
+    }
+    let has_a_path = |world: &World, n| world.querier.direct_path(world.now, AgentId(n)).is_open();
+    while (0..HOSTS as u32).filter(|&n| has_a_path(&world, n)).count() < HOSTS * 9 / 10 {
+        assert!(world.now - began < ms(200_000), "over a tenth still have no path");
+        assert_exactly(&world.ask("n < 30"), 30);
+        world.wait(5);
+    }
+    assert!(dropped.get() > HOSTS, "only {} knocks were dropped", dropped.get());
 }

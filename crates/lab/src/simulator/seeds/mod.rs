@@ -177,6 +177,20 @@ mod tests {
         assert_kept(FleetProfile::Uniform, 10_101_648);
     }
 
+    #[test]
+    // Known bug (degraded): journal/bugs/failures-on-other-draws.md
+    #[should_panic(expected = "but the answer is Suspect")]
+    fn a_store_whose_sweep_stalls_at_first_is_heard_on_every_draw() {
+        assert_eq!(draws(FleetProfile::Uniform, 10_101_648).take(100).flatten().next(), None);
+    }
+
+    #[test]
+    // Known bug (degraded): journal/bugs/failures-on-other-draws.md
+    #[should_panic(expected = "but the answer is Suspect")]
+    fn a_host_that_had_a_single_chance_is_heard_on_every_draw() {
+        assert_eq!(draws(FleetProfile::Uneven, 9_504_668).take(300).flatten().next(), None);
+    }
+
     /// One of its four routes is honest, and loses every repeat of the request.
     #[test]
     // Known bug (degraded): journal/bugs/72-stores-with-an-honest-route.md

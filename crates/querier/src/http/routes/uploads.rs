@@ -85,6 +85,22 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn an_upload_is_refused_while_others_fill_the_room_and_let_in_once_one_ends() {
+        let callers = Arc::default();
+        let stall = |name| {
+            Box::pin(visit(&callers, name, read(upload(mebibytes(90).chain(stream::pending())))))
+        };
+        let mut others = Vec::from(["a", "b"].map(stall));
+        for other in &mut others {
+            assert!(timeout(LONGEST_SILENCE / 10, other).await.is_err());
+        }
+        let begin = async || visit(&callers, "ann", read(upload(mebibytes(80)))).await.unwrap();
+        assert!(begin().await.is_err_and(|it| it.is_temporary()));
+        others.pop();
+        assert_eq!(begin().await.unwrap().len(), 80 << 20);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_body_that_finds_no_room_is_read_to_its_end_so_that_its_client_sees_why() {
         let (callers, (ends, mut ended)) = (Arc::default(), tokio::sync::oneshot::channel());
         let last = stream::once(async { ends.send(()).map(|()| Bytes::new()).unwrap() });
