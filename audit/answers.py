@@ -74,6 +74,21 @@ class Answer:
     def hosts_in(self, *states):
         return {host for host, state in self.states.items() if state in states}
 
+    @functools.cached_property
+    def heard_by_spares(self) -> set[str]:
+        """The hosts that it heard, and that a spare tunnel to its sweeper may have brought. None, if those that had no
+        other way are more than its evidence says that the path with no relay brought."""
+        period = self.period
+        sweeper = self.registry["queriers"][bytes.fromhex(self.evidence["query"])[16]]["name"]
+        hosts = period.beside_a_spare([sweeper] if period.queriers_were_calm else self.world.queriers)
+        hosts &= self.hosts_in(*HEARD) - period.down.keys()
+        owned = self.evidence["coverage"].get("direct_path", {}).get("heard", 0)
+        return hosts if sum(map(period.was_silent, hosts)) <= owned else set()
+
+    def was_silent(self, host: str) -> bool:
+        """A spare tunnel that did not bring its host excuses nothing."""
+        return self.period.was_silent(host) and host not in self.heard_by_spares
+
     def named(self, agents):
         return {self.registry["agents"][agent]["host"] for agent in agents}
 

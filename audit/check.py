@@ -665,7 +665,7 @@ def the_silent_are_listed(a):
     for answer in a.proven:
         period = answer.period
         silent = (
-            {host for host in answer.states if period.was_silent(host) and not period.may_have_clone(host)}
+            {host for host in answer.states if answer.was_silent(host) and not period.may_have_clone(host)}
             if period.down or period.sure_cuts
             else set()
         )
@@ -918,7 +918,7 @@ def scope_is_judged(a):
             silent = {
                 host
                 for host in answer.scope
-                if answer.period.was_silent(host) and answer.states[host] not in ("switched_off", "dormant")
+                if answer.was_silent(host) and answer.states[host] not in ("switched_off", "dormant")
             }
             coverage = answer.evidence["coverage"]
             is_right = (
@@ -942,7 +942,7 @@ def too_much_silence(a):
             {
                 host
                 for host in answer.scope
-                if answer.period.was_silent(host) and answer.states[host] not in ("switched_off", "away", "dormant")
+                if answer.was_silent(host) and answer.states[host] not in ("switched_off", "away", "dormant")
             }
             if answer.period.down or answer.period.sure_cuts
             else ()
@@ -2026,8 +2026,9 @@ def a_blocked_path_is_reported(a: Audit) -> Trials:
         if all(map(answer.period.is_behind_firewall, answer.states)):
             direct = answer.evidence["coverage"].get("direct_path", {})
             owes_a_word = answer.status == "verified" and hidden_in(answer) & answer.hosts_in("unheard")
+            on_https = answer.period.tunnelled & answer.hosts_in(*HEARD) | answer.heard_by_spares
             yield unless(
-                direct.get("heard", 0) <= len(answer.period.on_https & answer.scope & answer.hosts_in(*HEARD))
+                direct.get("heard", 0) <= len(on_https & answer.scope)
                 and (direct.get("was_down") or not owes_a_word),
                 answer.t,
                 lambda: f"{answer} says {direct or 'nothing'} of a path that was blocked for every host",

@@ -486,8 +486,8 @@ class Clients:
             last = now
 
     def watch_for_tunnels(self):
-        """A host whose UDP is cut may keep two connections open to a querier, on which it is then asked. If its relays
-        still answer, it keeps one, as a spare."""
+        """A host whose UDP is cut may keep two connections open to each querier, on which it is then asked. If its
+        relays still answer, it keeps one, as a spare."""
         network, began, now = self.fleet.network, time.time(), Counter()
         while not self.stopping.wait(0.5):
             (since, before), (began, now) = (began, now), (time.time(), Counter())
@@ -495,10 +495,12 @@ class Clients:
                 for querier in self.fleet.usable():
                     with contextlib.suppress(OSError):  # It has just ended.
                         now.update((name, querier.name) for name in network.callers_of(querier.process.pid))
-            lasting = (now & before).items()
-            hosts, spares = ({name for (name, _), count in lasting if count >= least} for least in (2, 1))
-            if spares:
-                self.record.add("tunnels", t=since, t1=time.time(), hosts=sorted(hosts), spares=sorted(spares - hosts))
+            lasting = now & before
+            queriers_of = Counter(name for (name, _), connections in lasting.items() if connections >= 2)
+            hosts = sorted(name for name, queriers in queriers_of.items() if queriers >= 2)
+            if lasting:
+                spares = sorted(pair for pair in lasting if pair[0] not in hosts)
+                self.record.add("tunnels", t=since, t1=time.time(), hosts=hosts, spares=spares)
 
     def receive_webhooks(self):
         record, rng = self.record, random.Random(f"{self.fleet.seed} webhook")

@@ -11,6 +11,7 @@ import subprocess
 import sys
 import threading
 import time
+from collections.abc import Sequence
 from pathlib import Path
 
 from . import sites
@@ -19,6 +20,7 @@ ROUTER = "10.0.0.1"
 LOSS_PERCENT = 20
 ANYONE = "*"
 DIRECT_PORT = 7541  # The queriers' end of the path with no relay.
+HTTPS_PORT = 7441
 
 
 def shell(*command, stdin=None):
@@ -100,7 +102,7 @@ class Network:
         elif self.has_sites and name.startswith("q"):
             shell("ip", "-batch", "-", stdin=sites.routes(name, address))
 
-    def cut(self, senders, receivers, udp_only=False, both_ways=True, direct_only=False):
+    def cut(self, senders, receivers, udp_only=False, both_ways=True, direct_only=False, no_https=()):
         """Drops packets from the senders to the receivers until `mend` is given the number that this returns."""
         with self.lock:
             self.cuts_made += 1
@@ -111,6 +113,7 @@ class Network:
                 udp_only=udp_only,
                 both_ways=both_ways,
                 direct_only=direct_only,
+                no_https=sorted(no_https),
             )
             self._apply()
             self.record.add("cut", t=began, t1=time.time(), number=number, **self.cuts[number])
@@ -120,9 +123,10 @@ class Network:
         """Drops all UDP to and from these hosts, on their LANs too, and even with machines that are added later."""
         return self.cut(hosts, [ANYONE], udp_only=True)
 
-    def block_direct_path(self, stores: list[str]) -> int:
-        """As a firewall would that lets nothing out of these stores to that port, and nothing in from it."""
-        return self.cut(stores, [ANYONE], direct_only=True)
+    def block_direct_path(self, stores: list[str], no_https: Sequence[str] = ()) -> int:
+        """As a firewall would that lets nothing out of these stores to that port, and nothing in from it. The hosts in
+        `no_https` cannot reach the queriers' HTTPS port either, so no tunnel takes them round it."""
+        return self.cut(stores, [ANYONE], direct_only=True, no_https=no_https)
 
     def mend(self, number):
         with self.lock:
@@ -134,6 +138,8 @@ class Network:
     def _apply(self):
         rules = ["flush chain ip wan cuts", "flush chain bridge lan cuts"]
         for cut in self.cuts.values():
+            if hosts := ", ".join(self.addresses[name] for name in cut["no_https"]):
+                rules.append(f"add rule ip wan cuts ip saddr {{ {hosts} }} tcp dport {HTTPS_PORT} drop")
             drop = "meta l4proto udp drop" if cut["udp_only"] else "drop"
             ways = [((cut["senders"], cut["receivers"]), "dport"), ((cut["receivers"], cut["senders"]), "sport")]
             for ends, port in ways[: 1 + cut["both_ways"]]:

@@ -536,6 +536,12 @@ def relays_hide_a_few_matches_behind_a_firewall(s: Stage) -> None:
 
 
 @among(FLEET_SCENES)
+def relays_hide_a_few_matches_behind_a_firewall_that_stops_tunnels_too(s: Stage) -> None:
+    s.cuts.append(s.fleet.network.block_direct_path(list(s.fleet.stores), [host.name for host in s.fleet.hosts]))
+    relays_hide_new_matches(s, lambda _: None)
+
+
+@among(FLEET_SCENES)
 def relays_hide_a_fifth(s):
     relays_hide(s, 0.2)
 

@@ -469,26 +469,32 @@ class Period:
     def is_behind_firewall(self, host: str) -> bool:
         return any(host in it.cut["senders"] and it.is_sure(self.a, self.b) for it in self.world.firewalls)
 
-    def _seen_with_tunnels(self, kind: str) -> set[str]:
-        """Only those that had a reason to: a host whose UDP reached every querier gets no excuse from a connection."""
-        seen, world = self.world.events["tunnels"], self.world
-        near = (it for it in seen if it["t"] - TUNNEL_IS_SEEN_S <= self.b and self.a <= it["t1"] + TUNNEL_IS_SEEN_S)
-        cuts = [it for it in world.cuts + world.firewalls if it.is_possible(self.a - TUNNEL_LINGERS_S, self.b)]
-        hosts = {host for it in near for host in it.get(kind, ())}
-        return {host for host in hosts if any(cut.separates(host, it) for cut in cuts for it in world.queriers)}
+    @functools.cached_property
+    def _tunnels(self) -> list[dict]:
+        seen = self.world.events["tunnels"]
+        return [it for it in seen if it["t"] - TUNNEL_IS_SEEN_S <= self.b and self.a <= it["t1"] + TUNNEL_IS_SEEN_S]
+
+    def _could_use_a_tunnel(self, host: str) -> bool:
+        """A connection excuses no host whose UDP reached every querier, and none whose HTTPS was blocked."""
+        world = self.world
+        cuts = (it for it in world.cuts + world.firewalls if it.is_possible(self.a - TUNNEL_LINGERS_S, self.b))
+        return any(cut.separates(host, it) for cut in cuts for it in world.queriers) and not any(
+            host in it.cut.get("no_https", ()) and it.is_sure(self.a, self.b) for it in world.firewalls
+        )
 
     @functools.cached_property
     def tunnelled(self) -> set[str]:
         """The hosts that every sweep may have asked over HTTPS, and that therefore need no relay."""
-        return self._seen_with_tunnels("hosts")
+        return set(filter(self._could_use_a_tunnel, {host for it in self._tunnels for host in it["hosts"]}))
 
-    @functools.cached_property
-    def on_https(self) -> set[str]:
-        """Those, and the hosts with a spare tunnel, which stands in for the path with no relay."""
-        return self.tunnelled | self._seen_with_tunnels("spares")
+    def beside_a_spare(self, queriers: list[str]) -> set[str]:
+        """The hosts that held a spare tunnel to one of these, and their neighbours that had no relay."""
+        holders = {host for it in self._tunnels for host, querier in it.get("spares", ()) if querier in queriers}
+        holders = set(filter(self._could_use_a_tunnel, holders))
+        return holders | {it for host in holders for it in self._with_neighbours(host) if self.had_no_relay(it)}
 
     def had_no_direct_path(self, host: str) -> bool:
-        return self.on_https.isdisjoint(self._with_neighbours(host)) and (
+        return self.tunnelled.isdisjoint(self._with_neighbours(host)) and (
             self.is_behind_firewall(host)
             or all(
                 querier in self.down or self.is_cut(querier, it)
@@ -537,5 +543,5 @@ class Period:
         return host not in self.possible and self.had_no_relay(host) and host not in self.tunnelled
 
     def was_silent(self, host):
-        """It cannot have been heard."""
+        """It cannot have been heard, unless by a spare tunnel."""
         return host in self.down or self.had_no_relay(host) and self.had_no_direct_path(host)
