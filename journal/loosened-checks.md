@@ -4,10 +4,10 @@ A model compared the tests of `57f6bfec` with those of `fd6e1ac4`, and listed 24
 
 | | What had been let through | What checks it now |
 |--:|---|---|
-| 1 | A date that nothing reads was put back into a sweep's nonce, so that eight seeded tests got their old draws. | **Open.** [Those tests](handover.md#the-date-in-the-nonce-and-the-failures-that-it-hides) still have it. |
-| 2 | The monitors' tests no longer kill a host between its receipt and its witness, which makes later checks `suspect`. | **Open.** They met that moment only by chance, and no test aims at it. |
-| 3 | The audit excused an incomplete late record if any relay or link had a fault near a change of the registry. | That excuse is gone, and **the row breaks again, untraced:** in one scene with no UDP, 2 of 129 readings found a record that says the querier was interrupted, or a store too slow, although no querier had a fault. The excuse passes both. A record that itself names a new registry as its cause still passes, which `fd6e1ac4` did not allow. No whole audit has been run since. |
-| 4 | The audit took any host with lasting connections for tunnelled, and excused it from the rows about hiding. | Only a host whose UDP to a querier was cut is excused, and one with a spare tunnel still counts as hidden. **Open:** behind a firewall, the path with no relay may still bring as many hosts as have tunnels, which with spares is nearly all. |
+| 1 | A date that nothing reads was put back into a sweep's nonce, so that eight seeded tests got their old draws. | The date stays, since agents of 0.2.1 read it. The tests are played on other draws instead: see [their rates](bugs/failures-on-other-draws.md#at-031). Those that failed on some have twins that demand every draw, and are expected to fail. One of the eight went with the trials. **The five that failed on none still demand only their own draw.** |
+| 2 | The monitors' tests no longer kill a host between its receipt and its witness, which makes later checks `suspect`. | `a_match_that_dies_in_a_sweep_stays_listed_…` aims at that moment. `a_match_that_dies_between_its_receipt_and_its_witness_spoils_no_later_answer` is expected to fail. Relays that withhold a witness and then hide its host send the same bytes, so no fix is known that keeps that attack in sight. |
+| 3 | The audit excused an incomplete late record if any relay or link had a fault near a change of the registry. | That excuse is gone. It had hidden [a bug](bugs/r4-late-records-did-not-know-the-time.md). A record that itself names a new registry as its cause still passes, which `fd6e1ac4` did not allow. |
+| 4 | The audit took any host with lasting connections for tunnelled, and excused it from the rows about hiding. | Only a host whose UDP to a querier was cut, and that keeps two connections to each of several queriers, is excused. For spare tunnels, see [below](#spare-tunnels-in-the-audit). |
 | 5 | A sweeper that gets pongs and few replies had only to know that it answers poorly, and the outcome was tried on 480 hosts. | The outcome is tried on 1,200 too. `a_sweeper_whose_link_passes_pongs_and_few_replies_is_outdone` is expected to fail, as it does on most seeds: the role moves after two poor answers, and not at once. |
 | 6 | A third of the top relays could keep a full link from being seen as congested. | `a_few_top_relays_cannot_hide_that_load_has_filled_the_link` is expected to fail. One relay whose pongs pass is enough, and the role then moves with the load. |
 | | Hiding matches that had testified was tried at one moment of a takeover, and not three. | It is tried at three. The last shows [a bug that this had hidden](bugs/r4-unsaved-answer-teaches-no-successor.md), and is expected to fail. |
@@ -26,6 +26,18 @@ A model compared the tests of `57f6bfec` with those of `fd6e1ac4`, and listed 24
 | 19 | A store's last relay may give `suspect` on 40 of 240 draws, and no test demanded them all. | `a_stores_last_relay_brings_enough_witnesses_on_every_draw` does, and is expected to fail. |
 | 20 | `bench` succeeded although monitors were refused or never checked. | It prints its figures, and then fails. |
 | 21 | The judge asks again after a 429 or 503 when it reads an answer back. | It stands. The judge's own threads can cause those, and neither says that an answer is missing. A 404, other bytes, or a refusal that lasts is still wrong. |
-| 22 | A large lab's agents boot over 10 s, so no burst of knocks overflows a querier. | **Open.** No test boots a large fleet at once. |
-| 23 | The lab's farewells skip their store's queue and delay. | **Open.** |
+| 22 | A large lab's agents boot over 10 s, so no burst of knocks overflows a querier. | `a_fleet_whose_first_knocks_overflow_the_querier_…` boots 1,000 hosts at once, on virtual time, at a querier that needs 10 s to read a knock from each. Answers stay exact, and nine hosts in ten have a path after 82 s. **The lab still spreads its boots,** so the querier's CPU in such a burst is not measured. |
+| 23 | The lab's farewells skip their store's queue and delay. | They cross each store's queue and delay. **They do not share that queue with sweeps,** since another process sends them. |
 | 24 | The measure of loss was said to leave out the kernel's buffers. | The entry was mistaken. `Fleet::meter` adds each socket's drops in the kernel to those that the measure counts. |
+
+## Spare tunnels in the audit
+
+The change that brought [spare tunnels](spare-tunnels.md) loosened the audit, and did not run it. One connection to any querier made a host and its whole LAN count as reachable, heard or not. And two connections to one querier made a host tunnelled.
+
+| Option | Result |
+|---|---|
+| The rows of 0.3.0, as they were | They blame a right answer. Row D4 broke in 19 of 1,438 trials, on a host whose spare, opened in the scene before, led to the sweeper. |
+| Firewalls that also stop new connections | Spares that are already open go on, and scenes that drop all UDP would have to stop check-ins too. |
+| **Excuse only what a spare has brought** | The host must be heard, its spare must lead to the sweeper, and the evidence must count it as brought by the path with no relay. While a querier has a fault, a spare to any of them will do. A host that is not heard is silent for every row, as in 0.3.0. |
+
+That one exception is still looser than 0.3.0, which had no such path. So a new scene blocks HTTPS too, and there row A6 allows nobody. The recorder cannot tell a spare from another connection that lasts half a second.

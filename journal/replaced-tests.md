@@ -682,3 +682,13 @@ The three tests of an earlier release's backup demanded that its notice of switc
 ## The merge of takeover, healing and exact groups
 
 [second-reading-of-the-merge.md](second-reading-of-the-merge.md) has the verdicts, and every name that is gone. The tests of trials above went with the trials.
+
+## From `57f6bfec` to `69c2fd28`
+
+Somebody who had written none of them read these three. The first two had gone with no word here. [loosened-checks.md](loosened-checks.md#spare-tunnels-in-the-audit) has the audit's changes.
+
+| Test | Verdict |
+|---|---|
+| `a_minority_of_clocks_cannot_move_the_agreed_time_forward` | As strict. It moved with its code, and is now `a_minority_of_clocks_cannot_move_the_time_that_has_passed`. It has both old cases, in minutes since the time now runs on, and one more. |
+| `an_upload_is_refused_while_others_fill_the_room_and_let_in_once_one_ends` | Looser, and restored under its name. The new tests showed that one caller cannot fill the room, and that a room frees what is dropped. None had an upload refused for other callers' bytes, or let in afterwards. |
+| `hosts_that_enrol_before_any_relay_has_a_place_are_heard_once_one_has` | Looser, and tightened. Hosts may rightly be heard before their relay has a place, but the test then passed with a relay that carried nothing. Both stores must now have that relay. No host may be heard as usual while it is paused, and both must be once it runs. |

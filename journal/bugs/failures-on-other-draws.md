@@ -78,3 +78,21 @@ The 221 tests of the direct path, late hosts, outages, runs and earlier matches 
 | `an_outage_is_recognised_once_the_hosts_that_have_another_path_are_heard` | The last witnesses were requested only once the silent stores were given up, which took up to 60 ms too long. | They are requested a round trip before that. | 6 and 0 of 10 |
 
 Three tests of the simulator each fail on 1 of 10 draws, with a `suspect` answer, and have not been traced: `a_store_is_heard_although_its_sweep_stalls_at_first`, `one_of_three_hosts_is_heard_over_an_honest_path` and `seeds_in_which_a_host_or_its_witness_had_a_single_chance_keep_every_promise`.
+
+## At 0.3.1
+
+These were played with `RESEED` from 1 up, at `69c2fd28` with two fixes to late records. No failure was traced.
+
+| Test | Draws that fail | The twin that is expected to fail |
+|---|--:|---|
+| `a_link_that_narrows_is_not_overrun_…` | 9 of 20 | `a_link_that_narrows_is_overrun_on_no_draw` |
+| `a_relay_that_dies_in_any_layer_…` | 6 of 20 | `a_relay_that_dies_delays_a_second_sweep_on_no_draw` |
+| `a_stolen_agents_false_echoes_…` | 2 of 20 | `false_echoes_slow_their_store_on_no_draw` |
+| `a_host_that_runs_alone_in_a_store_…` | 2 of 20 | `a_host_that_runs_alone_is_found_on_every_draw` |
+| `a_store_is_heard_although_its_sweep_stalls_at_first` | 18 of 40 | `a_store_whose_sweep_stalls_at_first_is_heard_on_every_draw` |
+| `seeds_in_which_a_host_or_its_witness_had_a_single_chance_…` | 2 of 40 | `a_host_that_had_a_single_chance_is_heard_on_every_draw` |
+| `many_matches_of_one_store_that_become_slow_…` | 0 of 20 | |
+| `one_of_three_hosts_is_heard_over_an_honest_path`, and the idle sweep on the leader's only link | 0 of 40 each | |
+| Both tests of the slow link, and `a_host_that_was_out_of_reach_for_two_sweeps_…` | 0 of 10 each | |
+
+Each twin plays at least 100 draws, and stops at the first that fails, so no one draw decides it. The plain tests still demand their own draw, and any change of bytes can fail them at these rates.

@@ -10,7 +10,7 @@
 
 **Fix.** A route counts only once the store's hosts must know of it. The querier already keeps that time, so as not to blame a new relay. Otherwise the record gives the registry as its reason.
 
-**Tests.** `nor_is_it_while_the_hosts_of_a_store_that_was_moved_may_not_know_their_relays` in `crates/protocol/tests/fleet/late_records.rs`, and `nor_is_it_if_the_hosts_store_was_moved_just_before` in `crates/tallyproof/tests/fleet/late_records.rs`. The random run that first showed it was not repeated.
+**Tests.** `no_record_is_complete_while_the_hosts_of_a_moved_store_may_not_know_their_relays` in `crates/protocol/tests/fleet/late_records.rs`, and `a_late_record_is_not_complete_if_its_hosts_store_was_moved_just_before` in `crates/tallyproof/tests/fleet/late_records.rs`. The random run that first showed it was not repeated.
 
 **Cost.** After a store loses all its relays, a record that lacks one of its hosts is incomplete for a period of check-ins and a little more, about 16 minutes by default. Most hosts follow within a minute, but nothing tells the querier which have.
 

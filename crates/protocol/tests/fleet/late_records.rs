@@ -154,7 +154,7 @@ fn nor_is_it_if_the_host_or_its_store_has_been_moved() {
 }
 
 #[test]
-fn nor_is_it_while_the_hosts_of_a_store_that_was_moved_may_not_know_their_relays() {
+fn no_record_is_complete_while_the_hosts_of_a_moved_store_may_not_know_their_relays() {
     let may_be_complete = |kept: usize, wait_s: u64| {
         let mut world = World::new(120, 24, 3, 3);
         let (old, all) = (world.store_relays(0), world.registry.lowest_relays());

@@ -30,7 +30,7 @@ fn a_late_record_is_not_complete_if_the_host_that_it_lacks_was_moved_while_it_wa
 }
 
 #[test]
-fn nor_is_it_if_the_hosts_store_was_moved_just_before() {
+fn a_late_record_is_not_complete_if_its_hosts_store_was_moved_just_before() {
     let mut rig = Rig::start(3, 12, 1);
     rig.stop("h0", Signal::KILL);
     rig.run(&["store", "move", "s0"]);
@@ -40,7 +40,7 @@ fn nor_is_it_if_the_hosts_store_was_moved_just_before() {
 }
 
 #[test]
-fn nor_is_it_if_the_queriers_were_frozen_while_it_was_open() {
+fn a_late_record_is_not_complete_if_the_queriers_were_frozen_while_it_was_open() {
     let mut rig = Rig::start(3, 1, 2);
     rig.stop("h0", Signal::KILL);
     let answer = rig.ask(QUESTION).1;
