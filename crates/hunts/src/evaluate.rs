@@ -145,25 +145,29 @@ impl Compiled {
     ) -> Result<Result<String, String>, Wait> {
         let (host, most) = (answerer.agent.host(), self.terms.max_value_bytes());
         let limit = most + 1 + char::MAX_LEN_UTF8;
-        let (json, is_partial) = match select.map(|it| (it, it.during(host, since_s))) {
-            None => (host.facts_as_json(limit), false),
-            Some((select, host)) => match select.known_as_json(&host, lists, limit) {
-                Ok((_, true)) if select.facts().any(answerer.is_awaiting) => {
-                    return Err(Wait::Facts);
-                }
-                Ok(known) => known,
-                Err(error) => return answerer.cause(select, error, &host).map(Err),
-            },
+        let sendable = |json: String, is_partial: bool| {
+            let fits = |it: &String| {
+                it.len() + usize::from(is_partial) <= MAX_VALUE_BYTES
+                    || it.len() < most
+                        && messages::pack(it).len() + MAX_VALUE_BYTES < MAX_REPLY_BYTES
+            };
+            match canonical(&json) {
+                Some(json) if fits(&json) => Ok(json + if is_partial { AND_MORE } else { "" }),
+                None if json.len() <= most => Err("the value cannot be written as JSON".into()),
+                _ => Err(format!("the value is too large: it may have {} KiB", most >> 10)),
+            }
         };
-        let fits = |it: &String| {
-            it.len() + usize::from(is_partial) <= MAX_VALUE_BYTES
-                || it.len() < most && messages::pack(it).len() + MAX_VALUE_BYTES < MAX_REPLY_BYTES
+        let Some(select) = select else {
+            let mut all = host.all_facts_as_json(limit).map(|it| sendable(it, false));
+            let whole = all.next().expect("a host has facts");
+            return Ok(whole.or_else(|why| all.find(Result::is_ok).unwrap_or(Err(why))));
         };
-        Ok(match canonical(&json) {
-            Some(json) if fits(&json) => Ok(json + if is_partial { AND_MORE } else { "" }),
-            None if json.len() <= most => Err("the value cannot be written as JSON".into()),
-            _ => Err(format!("the value is too large: it may have {} KiB", most >> 10)),
-        })
+        let host = select.during(host, since_s);
+        match select.known_as_json(&host, lists, limit) {
+            Ok((_, true)) if select.facts().any(answerer.is_awaiting) => Err(Wait::Facts),
+            Ok((json, is_partial)) => Ok(sendable(json, is_partial)),
+            Err(error) => answerer.cause(select, error, &host).map(Err),
+        }
     }
 }
 
@@ -178,7 +182,12 @@ impl Answerer<'_> {
                 format!("indicator_scans[{}].state != 'pending'", serde_json::json!(name));
             Question::compile(&scanned).is_ok_and(|it| it.evaluate(host) != Ok(true))
         };
-        match question.keys_of("indicators").into_iter().flatten().any(is_unscanned) {
+        let is_any_pending = || {
+            let pending = "indicator_scans.exists(name, indicator_scans[name].state == 'pending')";
+            Question::compile(pending).is_ok_and(|it| it.evaluate(host) == Ok(true))
+        };
+        let names = question.keys_of("indicators");
+        match names.map_or_else(is_any_pending, |it| it.into_iter().any(is_unscanned)) {
             true => Err(Wait::Scan),
             false => Ok(question.cause_of(error, host).what),
         }

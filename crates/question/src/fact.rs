@@ -64,7 +64,7 @@ impl fmt::Debug for Fact {
 
 impl Host {
     /// The first `limit` bytes of a JSON object of all the labels and facts.
-    pub fn facts_as_json(&self, limit: usize) -> String {
+    pub(crate) fn facts_as_json(&self, limit: usize) -> String {
         json::start_of(value::Value::Map(value::Map::Packed(self.facts())), limit)
             .expect("facts were read from JSON")
     }

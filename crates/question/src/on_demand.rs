@@ -106,6 +106,33 @@ impl Question {
     }
 }
 
+impl Host {
+    /// The first `limit` bytes of a JSON object of all the labels and facts, with the lists that are
+    /// put together on demand. Then the same with gaps in their place, for when that is too long.
+    pub fn all_facts_as_json(&self, limit: usize) -> impl Iterator<Item = String> {
+        const LISTS: [&str; 2] = [LIBRARIES, SYSTEM_PACKAGES];
+        let question = Question::compile(&format!("[{}]", LISTS.join(", "))).expect("it is a list");
+        let whole = question.during(self, None);
+        (0..=LISTS.len()).map(move |left_out| {
+            let had = Value::Map(Map::Packed(whole.facts()));
+            let (mut facts, mut gaps) = (Extended::new(whole.facts(), 4), other_gaps(&whole));
+            facts.remove(UNREAD);
+            for list in LISTS.into_iter().take(left_out).filter(|it| member(had, it).is_some()) {
+                facts.remove(list);
+                gaps.insert(list.into(), "it is too long to be given with all facts".into());
+            }
+            let scan = member(had, "library_scan").filter(|_| member(had, LIBRARIES).is_none());
+            if let Some(state) = scan.and_then(|it| text(it, "state")) {
+                gaps.insert(LIBRARIES.into(), format!("its scan for libraries is {state}").into());
+            }
+            if !gaps.is_empty() {
+                packed::write_value(&gaps.into(), facts.insert(FACT_GAPS));
+            }
+            Self::with_more_steps(facts.finish(), 0).facts_as_json(limit)
+        })
+    }
+}
+
 /// Such as `debian:12`, or `arch` where there are no releases.
 fn release(facts: Value<'_>) -> Option<String> {
     let os = member(facts, "os")?;

@@ -42,6 +42,9 @@ fn an_advisory_finds_a_library_with_its_path_and_a_host_with_a_gap_never_says_no
             == (&json!(["h0"]), &json!(1), &json!(1))
     });
     assert!(rig.run(&["host", "why", "h2", QUESTION]).contains("an archive is damaged"));
+    let facts = |host| serde_json::from_str::<Value>(&rig.run(&["host", "facts", host])).unwrap();
+    assert_eq!(facts("h0")["libraries"][0]["version"], "1.1.5");
+    assert!(facts("h2")["fact_gaps"]["libraries"].to_string().contains("an archive is damaged"));
 
     // A list that has been tampered with is no list, and a later scan sees the fix.
     fs::write(rig.path("h0/data/libraries/list"), "").unwrap();
