@@ -5,7 +5,7 @@ use tallyproof_indicator_types::Reading;
 use tallyproof_question::list::ListKind;
 use utoipa::ToSchema;
 
-use super::packages::Claims;
+use super::flaws::Claims;
 
 #[derive(Debug, Serialize, ToSchema)]
 pub struct FeedLists {

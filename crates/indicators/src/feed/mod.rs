@@ -7,6 +7,7 @@
 mod account;
 mod column;
 mod doubts;
+mod flaws;
 mod given;
 mod json;
 mod labels;
@@ -20,6 +21,7 @@ mod room;
 mod rows;
 mod signs;
 mod sites;
+mod spans;
 mod table;
 mod text;
 
@@ -34,9 +36,10 @@ use utoipa::ToSchema;
 
 pub use tallyproof_indicator_types::{Doubtful, Reading};
 
+pub use self::flaws::Claims;
 pub use self::given::{FeedList, FeedLists};
 pub use self::lists::{MAX_FILE_BYTES, Wanted};
-pub use self::packages::{Claims, origin_named};
+pub use self::packages::origin_named;
 use crate::regex;
 use crate::start_of;
 

@@ -8,8 +8,8 @@ use regex::Regex;
 use tallyproof_question::Ecosystem;
 use tallyproof_question::list::{Affected, ListKind, Origin};
 
+use super::super::flaws::Flaw;
 use super::columns::Column;
-use super::flaws::Flaw;
 use super::{Advisory, origins, versions};
 use crate::regex;
 use crate::start_of;

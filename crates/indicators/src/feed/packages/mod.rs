@@ -3,7 +3,6 @@
 //! Each row is understood to its last character, or else it is damaged or is reported as not checked.
 
 mod columns;
-mod flaws;
 mod line;
 mod origins;
 mod osv;
@@ -16,9 +15,8 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use anyhow::{Context, Result, bail, ensure};
 use tallyproof_question::list::{Affected, ListKind, Origin};
 
-pub use self::flaws::Claims;
-use self::flaws::Flaw;
 use self::line::Line;
+use super::flaws::{Claims, Flaw};
 use super::{FeedList, FeedLists, Reading, json};
 use crate::start_of;
 

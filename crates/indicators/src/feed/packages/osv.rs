@@ -9,10 +9,10 @@ use serde_json::value::RawValue;
 use tallyproof_question::list::{Affected, Bound};
 use tallyproof_question::{Scheme, compare_versions};
 
+use super::super::flaws::Flaw;
 use super::super::json;
-use super::flaws::{self, Flaw};
-use super::versions::Span;
-use super::{Advisory, origins, versions};
+use super::super::spans::{Span, dotted, next_series, numbers, unknown};
+use super::{Advisory, origins};
 
 pub const WITHDRAWN: &str = "they are withdrawn";
 const HAS_INDICATORS: &str = "It also has indicators. Publish those under another name, from its \
@@ -182,18 +182,18 @@ fn in_a_products_numbers(ranges: Vec<Range>, scheme: Scheme) -> Option<Vec<Span>
     for range in ranges {
         all.extend(spans(range.events, scheme).ok()?);
     }
-    let numbers = |it: &(Bound, String)| versions::numbers(it.1.split('-').next()?);
-    all.iter().flatten().try_for_each(|it| numbers(it).map(drop))?;
+    let numbers_of = |it: &(Bound, String)| numbers(it.1.split('-').next()?);
+    all.iter().flatten().try_for_each(|it| numbers_of(it).map(drop))?;
     let start = |it: &Span| it.first().filter(|it| it.0 == Bound::From).cloned();
-    all.sort_by_cached_key(|it| start(it).as_ref().and_then(numbers));
+    all.sort_by_cached_key(|it| start(it).as_ref().and_then(numbers_of));
     let (mut between, mut after) = (Vec::new(), None);
     for span in &all {
-        if let Some(own) = start(span).filter(|it| after < numbers(it)) {
-            let from = after.as_deref().map(|it| (Bound::From, versions::dotted(it)));
-            between.push(flaws::unknown(from.into_iter().chain([(Bound::Before, own.1)])));
+        if let Some(own) = start(span).filter(|it| after < numbers_of(it)) {
+            let from = after.as_deref().map(|it| (Bound::From, dotted(it)));
+            between.push(unknown(from.into_iter().chain([(Bound::Before, own.1)])));
         }
-        let end = span.last().and_then(numbers);
-        after = after.max(end.map(|it| [versions::next_series(&it), vec![0]].concat()));
+        let end = span.last().and_then(numbers_of);
+        after = after.max(end.map(|it| [next_series(&it), vec![0]].concat()));
     }
     all.extend(between);
     Some(all).filter(|it| !it.is_empty())
@@ -203,7 +203,7 @@ fn in_a_products_numbers(ranges: Vec<Range>, scheme: Scheme) -> Option<Vec<Span>
 fn as_one_release((bound, version): (Bound, String), scheme: Scheme) -> (Bound, String) {
     let matters =
         matches!(scheme, Scheme::Library(_)) && matches!(bound, Bound::UpTo | Bound::Exactly);
-    let count = versions::numbers(&version).filter(|_| matters).map_or(3, |it| it.len());
+    let count = numbers(&version).filter(|_| matters).map_or(3, |it| it.len());
     (bound, version + &".0".repeat(3_usize.saturating_sub(count)))
 }
 

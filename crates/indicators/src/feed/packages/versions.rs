@@ -11,7 +11,7 @@ use regex::{Captures, Regex};
 use tallyproof_question::list::{Bound, UNKNOWN_VERSION};
 use tallyproof_question::{Ecosystem, Scheme, compare_versions};
 
-use super::flaws;
+use super::super::spans::{Limit, Span, numbers, unknown};
 use crate::regex;
 use crate::start_of;
 
@@ -47,16 +47,13 @@ static NO_VERSION: LazyLock<Regex> = LazyLock::new(|| {
     regex(r"\*|\.\.|[.0-9][xX](?:$|[.-])|[+~-]$|^[0-9]{4}-[0-9]{2}-[0-9]{2}|^[0-9]+-[A-Z][a-z]{2}$")
 });
 
-type Limit = (Bound, String);
-pub type Span = Vec<Limit>;
-
 /// A version is meant if it is in any of them.
 pub fn spans(cell: &str, scheme: Scheme) -> Result<Vec<Span>> {
     if let Some(rest) =
         cell.trim().strip_suffix(UNKNOWN_VERSION).and_then(|it| it.strip_suffix('='))
         && !rest.contains(UNKNOWN_VERSION)
     {
-        return Ok(spans(rest, scheme)?.into_iter().map(flaws::unknown).collect());
+        return Ok(spans(rest, scheme)?.into_iter().map(unknown).collect());
     } else if mean_every(cell) {
         return Ok(vec![Span::new()]);
     }
@@ -222,21 +219,6 @@ fn scheme_has_free_form(scheme: Scheme, version: &str) -> bool {
     !matches!(scheme, Scheme::Library(_))
         && !NO_VERSION.is_match(&version.replace(['x', 'X'], "y"))
         && !version.to_lowercase().contains(".x")
-}
-
-pub fn numbers(version: &str) -> Option<Vec<u64>> {
-    version.split('.').map(|it| it.parse().ok()).collect()
-}
-
-pub fn dotted(numbers: &[u64]) -> String {
-    Vec::from_iter(numbers.iter().map(u64::to_string)).join(".")
-}
-
-/// The series after a version's own, as 1.3 is for 1.2.5.
-pub fn next_series(version: &[u64]) -> Vec<u64> {
-    let mut series = version[..version.len().max(2) - 1].to_vec();
-    series.last_mut().into_iter().for_each(|it| *it = it.saturating_add(1));
-    series
 }
 
 fn is_lower(bound: Bound) -> bool {

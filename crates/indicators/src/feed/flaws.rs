@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 
 use regex::Regex;
-use tallyproof_question::list::{Affected, Bound, Origin, UNKNOWN_VERSION};
+use tallyproof_question::list::{Affected, Bound, Origin};
 use tallyproof_question::{Scheme, compare_versions};
 
-use super::versions::{self, Span};
+use super::spans::{Span, dotted, next_series, numbers, unknown};
 use crate::regex;
 
 static CVE: LazyLock<Regex> = LazyLock::new(|| regex(r"CVE-[0-9]{4}-[0-9]+"));
@@ -49,7 +49,7 @@ impl Claims {
         self.0.extend(other.0);
     }
 
-    pub(super) fn count(&self) -> usize {
+    pub fn count(&self) -> usize {
         self.0.len()
     }
 
@@ -120,11 +120,6 @@ impl Claims {
 /// The fixes of one flaw in one release's package that is in a module, from the lowest on.
 type Streams<'a> = BTreeMap<(&'a Origin, &'a str, &'a str), Vec<&'a str>>;
 
-/// The bounds, for versions of which an advisory does not say whether they are affected.
-pub fn unknown(bounds: impl IntoIterator<Item = (Bound, String)>) -> Span {
-    bounds.into_iter().chain([(Bound::Exactly, UNKNOWN_VERSION.into())]).collect()
-}
-
 fn fix_in(entry: &Affected) -> Option<&str> {
     let [(Bound::Before, fix)] = &entry.bounds[..] else { return None };
     let is_rpms = entry.origin.system().is_some() && fix.contains('-');
@@ -159,7 +154,7 @@ fn within_its_stream(entry: &Affected, flaw: &Flaw, streams: &Streams<'_>) -> Op
         let is_apart = shared == 0 || lower.iter().all(Option::is_some);
         let own =
             ours.numbers.get(..=shared).filter(|it| is_apart && it.len() < ours.numbers.len());
-        Some([theirs.first_of(&versions::next_series(&theirs.numbers)), ours.first_of(own?)])
+        Some([theirs.first_of(&next_series(&theirs.numbers)), ours.first_of(own?)])
     });
     Some(match starts.filter(|it| order(other, &it[1]).is_lt()) {
         Some([next, own]) => {
@@ -181,11 +176,11 @@ struct Rpm<'a> {
 impl<'a> Rpm<'a> {
     fn of(version: &'a str) -> Option<Self> {
         let (epoch, rest) = version.split_at(version.find(':').map_or(0, |it| it + 1));
-        Some(Self { epoch, numbers: versions::numbers(rest.split('-').next()?)? })
+        Some(Self { epoch, numbers: numbers(rest.split('-').next()?)? })
     }
 
     /// A whole version that is below all of this series.
     fn first_of(&self, series: &[u64]) -> String {
-        format!("{}{}-0", self.epoch, versions::dotted(series))
+        format!("{}{}-0", self.epoch, dotted(series))
     }
 }
