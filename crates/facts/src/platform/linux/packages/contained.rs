@@ -13,7 +13,7 @@ use super::super::containers::container_of;
 use super::super::host_paths::locate;
 use super::super::pids::{Pids, has_exited};
 use super::super::system::{RELEASE_FILES, read_release};
-use super::{DISTROLESS, MANAGERS, Packages, UNKNOWN};
+use super::{DISTROLESS, MANAGERS, Packages, UNKNOWN, rpm};
 use crate::sources::packages::Installed;
 
 /// A container's users may have made its files, so the agent reads no larger file or database.
@@ -76,8 +76,10 @@ fn packages(inside: &Path) -> Result<Map<String, Value>> {
     reader.check_for_unknown_managers(DISTROLESS.places)?;
     for manager in MANAGERS.iter().filter(|it| it.name != "snap").chain([&DISTROLESS]) {
         let files = reader.database_of(manager)?;
-        // The host's `rpm` is not safe to run on a database that a container has written.
-        ensure!(files.is_empty() || manager.name != "rpm", "it uses rpm");
+        if manager.name == "rpm" && !files.is_empty() {
+            rpm::read_a_containers(&files, &mut installed)?;
+            continue;
+        }
         let bytes = files.iter().filter_map(|it| Some(fs::metadata(it).ok()?.len()));
         ensure!(
             files.iter().all(|it| is_small(it) && !it.is_symlink())

@@ -1,10 +1,15 @@
-//! rpm's database. It has had three formats, so the host's own `rpm` is run to read it.
+//! rpm's database. The host's own `rpm` is run to read the host's, whatever its format.
+
+mod records;
+mod sqlite;
+mod untrusted;
 
 use std::collections::BTreeMap;
 use std::fs;
 use std::io;
 use std::path::{self, Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::sync::{Mutex, PoisonError};
 
 use anyhow::{Context, Result, bail, ensure};
 use nix::unistd::{AccessFlags, access};
@@ -19,6 +24,8 @@ const DATABASES: [&str; 3] = ["rpmdb.sqlite", "Packages.db", "Packages"];
 const RECENT_CHANGES: &str = "rpmdb.sqlite-wal";
 const FORMAT: &str = r"%{NAME} %|EPOCH?{%{EPOCH}:}:{}|%{VERSION}-%{RELEASE} %{SOURCERPM}\n";
 const COPY_ATTEMPTS: usize = 3;
+/// Of containers' lists, which take some 15 KB each.
+const MAX_KEPT_BYTES: usize = 1 << 20;
 
 /// Those that are not empty. Even a read touches SQLite's empty log, which must not look like a change.
 pub fn files(directory: &Path) -> io::Result<Vec<PathBuf>> {
@@ -36,6 +43,25 @@ pub fn read(database: &[PathBuf], installed: &mut Installed) -> Result<()> {
     let listing = list_without_writing(directory)
         .with_context(|| format!("cannot read rpm's database {}", database[0].display()))?;
     add_all(&listing, installed);
+    Ok(())
+}
+
+/// The host's `rpm` is not safe to run on a database that a container has written. That may have tens of
+/// megabytes, so it is read again only when it has changed.
+pub fn read_a_containers(database: &[PathBuf], installed: &mut Installed) -> Result<()> {
+    static KEPT: Mutex<Vec<(Stamp, String)>> = Mutex::new(Vec::new());
+    let (mut kept, stamp) =
+        (KEPT.lock().unwrap_or_else(PoisonError::into_inner), Stamp::of(database));
+    let listing = match kept.iter().position(|it| it.0 == stamp) {
+        Some(at) => kept.remove(at).1,
+        None => records::list(database).context("its database of rpm cannot be read")?,
+    };
+    ensure!(Stamp::of(database) == stamp, "its database of rpm is being changed");
+    add_all(&listing, installed);
+    kept.push((stamp, listing));
+    while kept.iter().map(|it| it.1.len()).sum::<usize>() > MAX_KEPT_BYTES {
+        kept.remove(0);
+    }
     Ok(())
 }
 
@@ -112,6 +138,31 @@ mod tests {
     use serde_json::json;
 
     use super::*;
+
+    /// rpm 4.18 wrote the first. The others have its headers, from SQLite, a script and `db_load`.
+    #[test]
+    fn a_containers_database_is_read_in_each_format_and_no_damage_to_it_is_fatal() {
+        let samples = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/rpm");
+        let expected =
+            json!({"till": "2:1.4-3.el9", "till-libs": "2:1.4-3.el9", "scales": "0.9-1"});
+        let packages = |directory: &Path| {
+            let mut installed = Installed::default();
+            read_a_containers(&files(directory).unwrap(), &mut installed).ok()?;
+            Some(installed.into_facts()?["packages"].to_json())
+        };
+        for format in ["sqlite", "sqlite-with-a-log", "ndb", "berkeley"] {
+            assert_eq!(packages(&samples.join(format)), Some(expected.clone()), "{format}");
+            let original = files(&samples.join(format)).unwrap().remove(0);
+            let (bytes, copy) = (fs::read(&original).unwrap(), tempfile::tempdir().unwrap());
+            let path = copy.path().join(original.file_name().unwrap());
+            for at in (0..bytes.len()).step_by(7) {
+                fs::write(&path, [&bytes[..at], &[!bytes[at]], &bytes[at + 1..]].concat()).unwrap();
+                _ = records::list(std::slice::from_ref(&path));
+            }
+            fs::write(&path, &bytes[..bytes.len() / 2]).unwrap();
+            assert_eq!(packages(copy.path()), None, "half of {format}");
+        }
+    }
 
     #[test]
     fn a_source_rpm_gets_the_epoch_of_the_packages_that_have_its_version() {
