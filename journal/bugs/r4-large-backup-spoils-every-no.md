@@ -1,6 +1,6 @@
 # A large backup keeps its host from denying any library
 
-**State:** open
+**State:** fixed
 
 **Found by** a model testing the search for libraries.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `Opener::nested` gives up on a ZIP that does not fit in memory, whatever its members' names. `archives/tar.rs` counts the members that it skips toward its 4 GiB.
 
-**Fix.** Not made. A nested ZIP would have to be read as a stream, and skipped members left uncounted.
+**Fix.** A ZIP that does not fit is read in order, by the header before each member. A plain tar's members are passed by seeking. The limit of 4 GiB is now one of CPU time, a third of a scan's, since decoders differ tenfold in speed and a file that outlasts a scan would keep the rest of the disk from ever being read.
 
-**Test.** `a_large_zip_of_photos_within_a_backup_spoils_no_answer`, which is expected to fail.
+**Test.** `a_large_backup_is_read_to_its_end_and_spoils_no_answer`.
+
+**Cost.** A file that is made to unpack without end takes 25 s of CPU, once. A packed backup that takes longer than that is still a gap.

@@ -4,15 +4,15 @@ use std::fs;
 use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use super::Host;
 use super::containers::ENGINE;
 
 const POM: &str = "META-INF/maven/org.apache.logging.log4j/log4j-core/pom.properties";
-const LOG4J: &str = "Maven org.apache.logging.log4j:log4j-core";
+pub const LOG4J: &str = "Maven org.apache.logging.log4j:log4j-core";
 
-fn zip(files: &[(&str, &[u8])]) -> Vec<u8> {
+pub fn zip(files: &[(&str, &[u8])]) -> Vec<u8> {
     let mut archive = rawzip::ZipArchiveWriter::new(Vec::new());
     for (name, bytes) in files {
         let (mut entry, config) = archive.new_file(name).start().unwrap();
@@ -24,7 +24,7 @@ fn zip(files: &[(&str, &[u8])]) -> Vec<u8> {
     archive.finish().unwrap()
 }
 
-fn log4j() -> Vec<u8> {
+pub fn log4j() -> Vec<u8> {
     zip(&[(POM, b"#Made by Maven\ngroupId=org.apache.logging.log4j\nartifactId=log4j-core\nversion=2.14.1\n")])
 }
 
@@ -59,7 +59,7 @@ fn go_program(modules: &str) -> Vec<u8> {
 }
 
 /// Each library on a line, and the reason for any gap.
-fn scan(host: &Host) -> (Vec<String>, String) {
+pub fn scan(host: &Host) -> (Vec<String>, String) {
     host.plant("agent.toml", format!("[facts]\nroot = '.'\n[facts.indicators]\n{}", host.limits));
     let mut command = host.command(env!("CARGO_BIN_EXE_tallyproof"));
     command.args(["facts", "--json", "--libraries", "--config"]).arg(host.path("agent.toml"));
@@ -157,7 +157,7 @@ fn a_library_that_only_a_container_or_a_running_program_still_has_is_listed() {
 }
 
 /// `None` if the host fails the question.
-fn verdict(host: &Host, question: &str) -> Option<bool> {
+pub fn verdict(host: &Host, question: &str) -> Option<bool> {
     host.plant("agent.toml", format!("[facts]\nroot = '.'\n[facts.indicators]\n{}", host.limits));
     let mut command = host.command(env!("CARGO_BIN_EXE_tallyproof"));
     command.args(["facts", "--test", question, "--config"]).arg(host.path("agent.toml"));
@@ -247,7 +247,7 @@ fn an_archive_is_opened_whatever_its_name_and_whatever_comes_before_it() {
     assert_eq!((Vec::from_iter(paths), &*gap), (expected.into(), ""));
 }
 
-fn in_shell(host: &Host, script: &str) {
+pub fn in_shell(host: &Host, script: &str) {
     let mut shell = host.command("sh");
     assert!(shell.args(["-ec", script]).current_dir(host.path("")).status().unwrap().success());
 }
@@ -348,6 +348,24 @@ fn a_package_that_another_has_copied_in_is_listed_and_an_entry_point_is_not() {
     }
     let names = scan(&host).0.into_iter().map(|it| it.split(" /").next().unwrap().to_owned());
     assert_eq!(Vec::from_iter(names), ["npm socket ?", "npm view ?", "npm view-builtin ?"]);
+
+    // Its own manifest may say which releases it was built with.
+    for (folder, name) in
+        [("@s/a", "@s/a"), ("loose", "loose"), ("old1", "old"), ("other", "socket")]
+    {
+        host.plant(
+            &format!("node_modules/frame/dist/{folder}/package.json"),
+            format!(r#"{{"name": "{name}"}}"#),
+        );
+    }
+    let pins = json!({"socket": "8.2.3", "@s/a": "1.0.0-rc.1", "loose": "^1.0.0", "old1": "npm:old@1.4.3"});
+    host.plant("node_modules/frame/package.json", json!({"devDependencies": pins}).to_string());
+    let names =
+        scan(&host).0.into_iter().map(|it| it.split(" /").next().unwrap().replace("npm ", ""));
+    assert_eq!(
+        Vec::from_iter(names).join(", "),
+        "@s/a 1.0.0-rc.1, loose ?, old 1.4.3, socket ?, socket 8.2.3, view ?, view-builtin ?, frame ?"
+    );
 }
 
 #[test]
@@ -446,5 +464,13 @@ fn a_containers_packages_are_listed_or_are_a_gap_in_its_release() {
     ] {
         let question = format!("system_packages.exists(p, {condition})");
         assert_eq!(verdict(&host, &question), expected, "{condition}");
+    }
+    host.plant(
+        "hat/var/lib/rpm/rpmdb.sqlite",
+        include_bytes!("../../../facts/tests/rpm/sqlite/rpmdb.sqlite"),
+    );
+    for (name, expected) in [("till-libs", true), ("base", false)] {
+        let question = format!("system_packages.exists(p, p.path != '/' && p.name == '{name}')");
+        assert_eq!(verdict(&host, &question), Some(expected), "{name}");
     }
 }

@@ -1,6 +1,7 @@
 //! Real scans for indicators, through `tallyproof indicator try`, on a host that is a directory.
 
 mod any_depth;
+mod archives;
 mod as_published;
 mod containers;
 mod disks;

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use super::{Contents, replace};
 
 /// Part of the checksum. Change it whenever the scanner learns to find more in a file.
-const FORMAT: &str = "tallyproof library index 3";
+const FORMAT: &str = "tallyproof library index 4";
 
 /// What a file takes at the most, as the index is saved, with room to spare for archives.
 const MEMORY_PER_FILE: u64 = 200;
@@ -22,9 +22,11 @@ pub struct Index {
     met: BTreeMap<Key, Option<Box<Contents>>>,
 }
 
-/// A file's name counts, since that says how it is read.
-pub fn key(stamp: &[u8], path: &str) -> Key {
-    let digest = blake3::Hasher::new().update(stamp).update(path.as_bytes()).finalize();
+/// A file's name counts, since that says how it is read, and so do the `limits` within which it was.
+pub fn key(stamp: &[u8], path: &str, limits: [u64; 2]) -> Key {
+    let mut all = blake3::Hasher::new();
+    all.update(limits.map(u64::to_le_bytes).as_flattened());
+    let digest = all.update(stamp).update(path.as_bytes()).finalize();
     *digest.as_bytes().first_chunk().expect("a digest has 32 bytes")
 }
 

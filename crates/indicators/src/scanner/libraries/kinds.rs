@@ -11,7 +11,7 @@ pub const START_BYTES: u64 = 512;
 const JAVAS: [&str; 9] = ["jar", "war", "ear", "aar", "hpi", "jpi", "sar", "nar", "kar"];
 const PYTHONS: [&str; 4] = ["whl", "egg", "pex", "pyz"];
 /// All sorts of files have these.
-const SHARED: [&str; 6] = ["zip", "rar", "par", "tar", "tgz", "asar"];
+const SHARED: [&str; 7] = ["zip", "rar", "par", "tar", "tgz", "7z", "asar"];
 /// Most of a host's files have one of these, so its first scan need not read them all.
 const PLAIN: [&str; 72] = [
     "a",
@@ -88,6 +88,18 @@ const PLAIN: [&str; 72] = [
     "yml",
 ];
 
+/// RAR, lzop, `compress`, ZPAQ, lrzip, xar, and rpm's cpio for large files.
+const CLOSED: [&[u8]; 7] = [
+    b"Rar!\x1a\x07",
+    b"\x89LZO\0",
+    b"\x1f\x9d\x90",
+    b"7kSt\xa0\x31",
+    b"LRZI\0",
+    b"xar!\0",
+    b"07070X",
+];
+const PACKED: [&str; 9] = ["gz", "bz2", "xz", "lzma", "lz", "zst", "lz4", "lzo", "z"];
+
 /// Bytes, in lower case, and the ecosystems that they hint at.
 pub type Signs = [(&'static [u8], &'static [Ecosystem])];
 /// Archives keep their members' names unpacked, so these show even in a damaged one.
@@ -118,13 +130,32 @@ pub const IN_A_PROGRAM: &Signs = &[
 pub enum Kind {
     Zip,
     Tar,
-    /// It may hold a tar archive.
-    Gzip,
+    SevenZip,
+    Cpio,
+    /// Such as Debian's packages.
+    Ar,
+    Rpm,
+    /// One file, which may be any of the others.
+    Packed(Packing),
+    /// An archive or a packed file that the scanner cannot open.
+    Closed,
     /// Electron's archive.
     Asar,
     /// It may be Go's. It, or a script, may also launch a ZIP archive that follows it.
     Program,
     Script,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Packing {
+    Gzip,
+    Bzip2,
+    Xz,
+    Lzma,
+    /// With its window, as a power of two.
+    Lzip(u8),
+    Zstd,
+    Lz4,
 }
 
 impl Kind {
@@ -133,7 +164,24 @@ impl Kind {
         Some(match start {
             [b'P', b'K', 3, 4, ..] => Self::Zip,
             _ if has(257, b"ustar\0") || has(257, b"ustar ") || is_tars_header(start) => Self::Tar,
-            [0x1f, 0x8b, 8, ..] => Self::Gzip,
+            [0x1f, 0x8b, 8, ..] => Self::Packed(Packing::Gzip),
+            [b'B', b'Z', b'h', b'1'..=b'9', ..] => Self::Packed(Packing::Bzip2),
+            _ if has(0, b"\xfd7zXZ\0") => Self::Packed(Packing::Xz),
+            // It has no mark, but its usual options and a length that is unknown or not vast.
+            [0x5d, 0, 0, ..] if has(5, &[0xff; 8]) || has(10, &[0; 4]) => {
+                Self::Packed(Packing::Lzma)
+            }
+            [b'L', b'Z', b'I', b'P', 1, window, ..] => Self::Packed(Packing::Lzip(window & 31)),
+            [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50, 0x2a, 0x4d, 0x18, ..] => {
+                Self::Packed(Packing::Zstd)
+            }
+            [4, 0x22, 0x4d, 0x18, ..] => Self::Packed(Packing::Lz4),
+            _ if has(0, b"7z\xbc\xaf\x27\x1c") => Self::SevenZip,
+            [b'0', b'7', b'0', b'7', b'0', b'1' | b'2' | b'7', ..] | [0xc7, 0x71, ..] => Self::Cpio,
+            // One that starts with an index of symbols is a static library.
+            _ if has(0, b"!<arch>\n") && !has(8, b"/ ") && !has(8, b"__.SYMDEF") => Self::Ar,
+            [0xed, 0xab, 0xee, 0xdb, ..] => Self::Rpm,
+            _ if CLOSED.iter().any(|it| has(0, it)) => Self::Closed,
             [4, 0, 0, 0, ..] if has(16, b"{\"files\"") => Self::Asar,
             [0x7f, b'E', b'L', b'F', ..] | [b'M', b'Z', ..] => Self::Program,
             [b'#', b'!', ..] => Self::Script,
@@ -164,7 +212,12 @@ pub fn ecosystem_of(name: &str) -> Option<Ecosystem> {
 }
 
 pub fn is_named_as_an_archive(name: &str) -> bool {
-    ecosystem_of(name).is_some() || ends_in(name, &SHARED) || name.ends_with(".tar.gz")
+    ecosystem_of(name).is_some() || ends_in(name, &SHARED) || unpacked(name).ends_with(".tar")
+}
+
+/// What a packed file's contents are called.
+pub fn unpacked(name: &str) -> &str {
+    name.rsplit_once('.').filter(|_| ends_in(name, &PACKED)).map_or(name, |it| it.0)
 }
 
 pub fn is_named_as_plain(name: &str) -> bool {
@@ -198,7 +251,8 @@ pub fn shown_in(mut bytes: impl Read, signs: &Signs) -> io::Result<BTreeSet<Ecos
     }
 }
 
-/// False if the disk failed, or the time ran out.
+/// False if the disk failed, the time or the memory ran out, or a decoder lacks what it takes.
 pub fn is_damage(error: &io::Error) -> bool {
-    error.raw_os_error().is_none() && error.kind() != io::ErrorKind::TimedOut
+    use io::ErrorKind::{OutOfMemory, TimedOut, Unsupported};
+    error.raw_os_error().is_none() && !matches!(error.kind(), TimedOut | OutOfMemory | Unsupported)
 }

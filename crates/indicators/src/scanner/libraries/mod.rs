@@ -5,6 +5,7 @@
 //! has changed (`index`). The list goes to a file, so that it takes none of the agent's memory.
 
 mod archives;
+mod carried;
 mod go;
 mod index;
 mod jars;
@@ -23,6 +24,7 @@ use serde::{Deserialize, Serialize};
 use tallyproof_question::{BEFORE_CLUES, Ecosystem, is_surely_named};
 
 use self::archives::Opener;
+use self::carried::Carriers;
 use self::index::Index;
 use self::manifests::{MAX_MANIFEST_BYTES, Manifest};
 use super::Outcome;
@@ -40,6 +42,8 @@ use crate::{Limits, platform};
 const MAX_LIST_BYTES: usize = 24 << 20;
 const MAX_PATH_BYTES: usize = 1024;
 const MAX_CLUE_BYTES: usize = 4096;
+/// One file may take a third of a scan's CPU time, or this.
+const LEAST_CPU_S_FOR_A_FILE: u64 = 5;
 const LIST: &str = "list";
 
 #[derive(Serialize, Deserialize)]
@@ -88,7 +92,7 @@ enum Unread {
     Damaged,
     TooDeep,
     TooLarge,
-    /// It is encrypted, or packed in a way that no loader of libraries takes.
+    /// It is encrypted, or packed in a way that the scanner does not know.
     Sealed,
 }
 
@@ -100,6 +104,7 @@ struct LibrarySearch<'a> {
     changes: platform::Changes,
     started_s: i64,
     index: Index,
+    carriers: Carriers,
     found: BTreeSet<Library>,
     /// What the manifests and classes of unpacked jars show. Those may have declared it anyway.
     unpacked: BTreeSet<Library>,
@@ -166,6 +171,7 @@ pub(super) fn search(job: &Job, mut progress: Progress) -> Result<Listed> {
         changes,
         started_s,
         index,
+        carriers: Carriers::default(),
         found,
         unpacked,
         bytes,
@@ -275,6 +281,7 @@ impl<'a> Search<'a> for LibrarySearch<'a> {
             self.add(entry, Contents { libraries, ..Contents::default() }, true);
         }
         let is_unpacked = matches!(manifest, Some(Manifest::Jar(_)));
+        let is_carried = matches!(manifest, Some(Manifest::WithinNpm { .. }));
         let is_likely = manifest.is_some()
             || kinds::is_named_as_an_archive(name)
             || platform::may_be_a_program(name, &entry.metadata);
@@ -283,8 +290,12 @@ impl<'a> Search<'a> for LibrarySearch<'a> {
             return Ok(Outcome::Clean);
         }
         let change = self.changes.last(&entry.path, entry.id);
-        let key = index::key(&stamp(&entry.path, &entry.metadata, change), &path);
-        let contents = match self.index.meet(&key) {
+        let key = index::key(
+            &stamp(&entry.path, &entry.metadata, change),
+            &path,
+            self.limits_for_a_file(),
+        );
+        let mut contents = match self.index.meet(&key) {
             Some(known) => known,
             None => {
                 let began = platform::cpu_time();
@@ -304,12 +315,22 @@ impl<'a> Search<'a> for LibrarySearch<'a> {
                 contents
             }
         };
+        for library in contents.libraries.iter_mut().filter(|_| is_carried) {
+            self.carriers.complete(library, &entry.path, &self.progress.scope);
+        }
         self.add(entry, contents, is_unpacked);
         Ok(Outcome::Clean)
     }
 }
 
 impl LibrarySearch<'_> {
+    /// Bytes of memory, and seconds of CPU time.
+    fn limits_for_a_file(&self) -> [u64; 2] {
+        let Limits { max_memory_bytes, time_limit_s, cpu_percent, .. } = self.job.limits;
+        let cpu_s = u64::from(time_limit_s) * u64::from(cpu_percent) / 100;
+        [max_memory_bytes / 4, (cpu_s / 3).max(LEAST_CPU_S_FOR_A_FILE)]
+    }
+
     /// `None` if the time ran out.
     fn read(
         &self,
@@ -326,11 +347,14 @@ impl LibrarySearch<'_> {
                 ..Contents::default()
             }));
         }
-        let memory = self.job.limits.max_memory_bytes / 4;
-        let may_go_on = || self.progress.budget.rest();
+        let [memory, cpu_s] = self.limits_for_a_file();
+        let until = platform::cpu_time() + Duration::from_secs(cpu_s);
+        let may_go_on = || self.progress.budget.rest() && platform::cpu_time() < until;
         let (file, may_launch) =
             (rawzip::FileReader::from(file), platform::may_be_a_program(name, &metadata));
-        Opener::new(memory, &may_go_on).open(&file, metadata.len(), name, may_launch)
+        let contents =
+            Opener::new(memory, &may_go_on).open(&file, metadata.len(), name, may_launch)?;
+        Ok(self.progress.budget.rest().then_some(contents))
     }
 
     fn add(&mut self, entry: &Entry, Contents { libraries, gaps }: Contents, is_unpacked: bool) {

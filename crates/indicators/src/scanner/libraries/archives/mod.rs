@@ -2,16 +2,20 @@
 //! ecosystems that it may hold.
 
 mod asar;
+mod bytes;
+mod packed;
+mod seven_zip;
 mod tar;
-#[cfg(test)]
-mod tests;
+mod unix;
 mod zip;
+mod zip_in_order;
 
-use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
+use std::io::{self, BufReader, ErrorKind, Read};
 
 use rawzip::ReaderAt;
 use tallyproof_question::Ecosystem;
 
+use self::bytes::{Ahead, BUFFER_BYTES, Cursor, Disk, Resting};
 use super::jars::{self, Jar};
 use super::kinds::{self, Kind, START_BYTES};
 use super::manifests::{MAX_MANIFEST_BYTES, Manifest};
@@ -19,14 +23,16 @@ use super::words::names;
 use super::{Contents, Library, Unread, go};
 
 const MAX_DEPTH: usize = 8;
-/// These two are for one file on the disk, with all that is in it.
-const MAX_UNPACKED_BYTES: u64 = 4 << 30;
+/// For one file on the disk, with all that is in it.
 const MAX_LIBRARIES: usize = 100_000;
+/// The length of a member that shows only once it has been read.
+const UNKNOWN: u64 = u64::MAX;
 
 pub struct Opener<'a> {
     /// What the archives that are open at one time may still take.
     memory: u64,
-    unpacked: u64,
+    /// The same, for what their decoders keep of the bytes before.
+    windows: u64,
     may_go_on: &'a dyn Fn() -> bool,
     contents: Contents,
 }
@@ -43,52 +49,24 @@ struct Place<'a> {
 
 enum Stop {
     Gap(Unread),
-    /// The disk may do better next time.
-    Disk(io::Error),
-    OutOfTime,
+    /// The time has run out, or the disk has failed.
+    Altogether,
 }
-
-/// Reads a file in order.
-struct Cursor<'a> {
-    file: &'a dyn ReaderAt,
-    at: u64,
-    length: u64,
-}
-
-/// Reads with the scan's rests. A great many bytes may unpack to none, so only time bounds them.
-struct Resting<'a, R>(R, &'a dyn Fn() -> bool);
 
 impl From<io::Error> for Stop {
     fn from(error: io::Error) -> Self {
-        match error.raw_os_error() {
+        match error.kind() {
             _ if kinds::is_damage(&error) => Self::Gap(Unread::Damaged),
-            Some(_) => Self::Disk(error),
-            None => Self::OutOfTime,
+            ErrorKind::OutOfMemory => Self::Gap(Unread::TooLarge),
+            ErrorKind::Unsupported => Self::Gap(Unread::Sealed),
+            _ => Self::Altogether,
         }
     }
 }
 
-impl Read for Cursor<'_> {
-    fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
-        self.file.read_at(bytes, self.at).inspect(|it| self.at += *it as u64)
-    }
-}
-
-impl<R: Read> Read for Resting<'_, R> {
-    fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
-        if self.1() { self.0.read(bytes) } else { Err(ErrorKind::TimedOut.into()) }
-    }
-}
-
-impl Seek for Cursor<'_> {
-    fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
-        self.at = match to {
-            SeekFrom::Start(at) => at.min(self.length),
-            SeekFrom::End(by) => self.length.saturating_add_signed(by),
-            SeekFrom::Current(by) => self.at.saturating_add_signed(by),
-        };
-        Ok(self.at)
-    }
+fn is_of_interest(inner: &str, length: u64) -> bool {
+    let name = names(inner).next().unwrap_or_default();
+    Manifest::at(inner).is_some() || length > 0 && !kinds::is_named_as_plain(name)
 }
 
 fn start_of(bytes: impl Read) -> io::Result<Vec<u8>> {
@@ -98,24 +76,25 @@ fn start_of(bytes: impl Read) -> io::Result<Vec<u8>> {
 
 impl<'a> Opener<'a> {
     pub fn new(memory: u64, may_go_on: &'a dyn Fn() -> bool) -> Self {
-        Self { memory, unpacked: 0, may_go_on, contents: Contents::default() }
+        Self { memory, windows: memory, may_go_on, contents: Contents::default() }
     }
 
-    /// `None` if the time ran out. A file that `may_launch` an archive is searched for one whatever
-    /// it starts with.
+    /// It fails if the disk does, which may do better next time. A file that `may_launch` an archive is
+    /// searched for one whatever it starts with.
     pub fn open(
         mut self,
         file: &dyn ReaderAt,
         length: u64,
         name: &str,
         may_launch: bool,
-    ) -> io::Result<Option<Contents>> {
-        let place = Place { name, path: "", depth: 0, length };
-        let read = self.file(file, place, may_launch);
-        match self.note(read, "", Ecosystem::ALL) {
-            Err(Stop::Disk(error)) => Err(error),
-            result => Ok(result.ok().map(|()| self.contents)),
+    ) -> io::Result<Contents> {
+        let (disk, place) = (Disk::new(file), Place { name, path: "", depth: 0, length });
+        let read = self.file(&disk, place, may_launch);
+        // A decoder may pass off the end of the time as damage.
+        if self.note(read, "", Ecosystem::ALL).is_err() || !(self.may_go_on)() {
+            _ = self.note(Err(Stop::Gap(Unread::TooLarge)), "", Ecosystem::ALL);
         }
+        disk.into_result().map(|()| self.contents)
     }
 
     /// A gap in one part keeps no other from being read.
@@ -140,27 +119,27 @@ impl<'a> Opener<'a> {
     }
 
     fn file(&mut self, file: &dyn ReaderAt, place: Place, may_launch: bool) -> Result<(), Stop> {
-        let (cursor, may_go_on) = (|| Cursor { file, at: 0, length: place.length }, self.may_go_on);
-        let kind = Kind::of(&start_of(cursor())?);
+        let (cursor, may_go_on) = (|| Cursor::new(file, place.length), self.may_go_on);
+        let start = start_of(cursor())?;
+        let kind = Kind::of(&start);
         if kind == Some(Kind::Program) {
             for module in go::modules(cursor())? {
                 self.add(module, place.path)?;
             }
         }
+        let in_order = || BufReader::with_capacity(BUFFER_BYTES, Resting(cursor(), may_go_on));
         let read = match kind {
-            Some(kind @ (Kind::Tar | Kind::Gzip)) => self.tar(
-                &mut io::BufReader::with_capacity(32 << 10, Resting(cursor(), may_go_on)),
-                kind,
-                place,
-            ),
+            Some(Kind::Tar) => self.tar(&start, &mut in_order(), place),
+            Some(Kind::Cpio | Kind::Ar | Kind::Rpm | Kind::Packed(_) | Kind::Closed) => {
+                self.nested(&start, &mut in_order(), place)
+            }
             Some(Kind::Asar) => self.asar(cursor(), place),
+            Some(Kind::SevenZip) => self.seven_zip(&mut in_order(), place),
             None if !may_launch && !kinds::is_named_as_an_archive(place.name) => Ok(()),
-            _ => self.zip(file, kind, place),
+            None | Some(Kind::Zip | Kind::Program | Kind::Script) => self.zip(file, kind, place),
         };
         match read {
-            Err(Stop::Gap(Unread::Damaged)) => {
-                self.note_damage(Resting(cursor(), may_go_on), place)
-            }
+            Err(Stop::Gap(Unread::Damaged)) => self.note_damage(in_order(), place),
             read => read,
         }
     }
@@ -175,10 +154,10 @@ impl<'a> Opener<'a> {
     ) -> Result<(), Stop> {
         jar.note(inner);
         let (name, manifest) = (names(inner).next().unwrap_or_default(), Manifest::at(inner));
-        if manifest.is_none() && (length == 0 || kinds::is_named_as_plain(name)) {
+        if !is_of_interest(inner, length) {
             return Ok(());
         } else if !(self.may_go_on)() {
-            return Err(Stop::OutOfTime);
+            return Err(Stop::Altogether);
         }
         let path = &format!("{}!/{inner}", outer.path);
         let place = Place { name, path, depth: outer.depth + 1, length };
@@ -213,27 +192,72 @@ impl<'a> Opener<'a> {
         self.note(read, path, may_hold)
     }
 
+    /// For a file that can be read only in order. `whole` begins with its `start` again.
     fn nested(&mut self, start: &[u8], whole: &mut dyn Read, place: Place) -> Result<(), Stop> {
         let kind = Kind::of(start);
         let is_an_archive = kinds::is_named_as_an_archive(place.name)
-            || matches!(kind, Some(Kind::Zip | Kind::Tar | Kind::Asar));
+            || !matches!(kind, None | Some(Kind::Program | Kind::Script));
         match kind {
             None if !is_an_archive => Ok(()),
+            Some(Kind::Closed) if kinds::is_named_as_plain(kinds::unpacked(place.name)) => Ok(()),
+            Some(Kind::Closed) => Err(Stop::Gap(Unread::Sealed)),
             _ if place.depth >= MAX_DEPTH => Err(Stop::Gap(Unread::TooDeep)),
-            Some(kind @ (Kind::Tar | Kind::Gzip)) => self.tar(whole, kind, place),
-            _ if place.length > self.memory && !is_an_archive => {
-                self.count(place.length)?;
-                let shown = kinds::shown_in(whole.take(place.length), kinds::IN_A_PROGRAM)?;
-                self.note(Err(Stop::Gap(Unread::TooLarge)), place.path, shown)
-            }
+            Some(Kind::Packed(packing)) => self.packed(packing, whole, place),
+            Some(Kind::Tar) => self.tar(start, &mut Ahead::new(whole), place),
+            Some(kind @ (Kind::Cpio | Kind::Ar | Kind::Rpm)) => self.unix(kind, whole, place),
             _ => {
-                let bytes = self.unpack(whole, place.length, self.memory)?;
-                self.memory -= place.length;
-                let read = self.file(&bytes, place, false);
-                self.memory += place.length;
+                let bytes = self.load(&mut *whole, place.length)?;
+                let length = bytes.len() as u64;
+                let is_whole = length <= self.memory && [length, UNKNOWN].contains(&place.length);
+                let held = length.min(self.memory);
+                self.memory -= held;
+                let read = match (&bytes[..]).chain(whole) {
+                    _ if is_whole => self.file(&bytes, Place { length, ..place }, false),
+                    _ if place.length <= held + self.memory => Err(Stop::Gap(Unread::Damaged)),
+                    mut all if kind == Some(Kind::Zip) => self.zip_in_order(&mut all, place),
+                    _ if is_an_archive => Err(Stop::Gap(Unread::TooLarge)),
+                    all => kinds::shown_in(all, kinds::IN_A_PROGRAM).map_err(Stop::from).and_then(
+                        |shown| self.note(Err(Stop::Gap(Unread::TooLarge)), place.path, shown),
+                    ),
+                };
+                self.memory += held;
                 read
             }
         }
+    }
+
+    /// The same, for what follows a header or comes out of a decoder.
+    fn rest(&mut self, bytes: &mut dyn Read, place: Place) -> Result<(), Stop> {
+        let start = start_of(&mut *bytes)?;
+        let place = match Kind::of(&start) {
+            None => return self.note_damage(&[][..], place),
+            Some(Kind::Program | Kind::Script) if kinds::is_named_as_plain(place.name) => {
+                return Ok(());
+            }
+            // Only these can hold themselves with no archive between.
+            Some(Kind::Packed(_) | Kind::Rpm) => Place { depth: place.depth + 1, ..place },
+            Some(_) => place,
+        };
+        self.nested(&start, &mut (&start[..]).chain(bytes), Place { length: UNKNOWN, ..place })
+    }
+
+    /// All of a member if it fits in memory. One that is known not to is left unread.
+    fn load(&self, mut member: impl Read, length: u64) -> io::Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        let steps = match length {
+            UNKNOWN => [self.memory.min(BUFFER_BYTES as u64), self.memory],
+            _ if length <= self.memory => [length; 2],
+            _ => return Ok(bytes),
+        };
+        for most in steps {
+            let room = (most + 1).saturating_sub(bytes.len() as u64);
+            bytes.reserve_exact(room as usize);
+            if ((&mut member).take(room).read_to_end(&mut bytes)? as u64) < room {
+                break;
+            }
+        }
+        bytes.shrink_to_fit();
+        Ok(bytes)
     }
 
     /// Adds what an archive's signs show, once all its members have been seen.
@@ -251,18 +275,16 @@ impl<'a> Opener<'a> {
         Ok(())
     }
 
-    fn count(&mut self, bytes: u64) -> Result<(), Stop> {
-        self.unpacked = self.unpacked.saturating_add(bytes);
-        if self.unpacked > MAX_UNPACKED_BYTES { Err(Stop::Gap(Unread::TooLarge)) } else { Ok(()) }
-    }
-
-    fn unpack(&mut self, member: impl Read, length: u64, most: u64) -> Result<Vec<u8>, Stop> {
-        if length > most {
-            return Err(Stop::Gap(Unread::TooLarge));
+    fn unpack(&self, member: impl Read, length: u64, most: u64) -> Result<Vec<u8>, Stop> {
+        let mut bytes = Vec::new();
+        if length <= most || length == UNKNOWN {
+            bytes.reserve_exact(if length == UNKNOWN { 0 } else { length as usize + 1 });
+            member.take(length.min(most) + 1).read_to_end(&mut bytes)?;
         }
-        self.count(length)?;
-        let mut bytes = Vec::with_capacity(length as usize + 1);
-        member.take(length + 1).read_to_end(&mut bytes)?;
-        if bytes.len() as u64 == length { Ok(bytes) } else { Err(Stop::Gap(Unread::Damaged)) }
+        match bytes.len() as u64 {
+            read if read == length || length == UNKNOWN && read <= most => Ok(bytes),
+            _ if length > most => Err(Stop::Gap(Unread::TooLarge)),
+            _ => Err(Stop::Gap(Unread::Damaged)),
+        }
     }
 }

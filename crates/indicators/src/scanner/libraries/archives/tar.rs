@@ -1,11 +1,10 @@
-//! Tar archives, plain or in gzip, which are read once from start to end.
+//! Tar archives, which are read once from start to end.
 
 use std::cell::Cell;
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 
-use flate2::read::MultiGzDecoder;
-
-use super::{Jar, Kind, MAX_UNPACKED_BYTES, Opener, Place, Stop, Unread, start_of};
+use super::bytes::Stream;
+use super::{Jar, Opener, Place, START_BYTES, Stop, Unread};
 
 /// For all that comes between two members, such as a long name, which is read into memory.
 const MAX_HEADER_BYTES: u64 = 1 << 20;
@@ -14,13 +13,13 @@ const LABEL: u8 = b'V';
 const TYPE_AT: usize = 156;
 
 /// Reads no further than an end that can be moved meanwhile.
-struct Fenced<'a, R> {
-    bytes: R,
+struct Fenced<'a> {
+    bytes: &'a mut dyn Stream,
     at: u64,
     end: &'a Cell<u64>,
 }
 
-impl<R: Read> Read for Fenced<'_, R> {
+impl Read for Fenced<'_> {
     fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
         if self.at > self.end.get() {
             return Err(ErrorKind::InvalidData.into());
@@ -29,31 +28,32 @@ impl<R: Read> Read for Fenced<'_, R> {
     }
 }
 
+/// It goes only forward, past a member.
+impl Seek for Fenced<'_> {
+    fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
+        let SeekFrom::Current(bytes @ 0..) = to else { return Err(ErrorKind::InvalidData.into()) };
+        self.bytes.pass(bytes as u64)?;
+        self.at = self.at.saturating_add(bytes as u64);
+        Ok(self.at)
+    }
+}
+
 impl Opener<'_> {
+    /// `bytes` begin with the `start` again.
     pub(super) fn tar(
         &mut self,
-        bytes: &mut dyn Read,
-        kind: Kind,
+        start: &[u8],
+        bytes: &mut dyn Stream,
         place: Place,
     ) -> Result<(), Stop> {
-        if kind == Kind::Gzip {
-            let mut plain = MultiGzDecoder::new(bytes);
-            return match start_of(&mut plain).map_err(Stop::from) {
-                Ok(start) if Kind::of(&start) == Some(Kind::Tar) => {
-                    self.tar(&mut (&start[..]).chain(plain), Kind::Tar, place)
-                }
-                Ok(_) | Err(Stop::Gap(_)) => self.note_damage(&[][..], place),
-                Err(stop) => Err(stop),
-            };
+        if start.get(TYPE_AT) == Some(&LABEL) {
+            bytes.pass(START_BYTES)?;
         }
-        let most = MAX_UNPACKED_BYTES.saturating_sub(self.unpacked);
-        let start = Some(start_of(&mut *bytes)?).filter(|it| it.get(TYPE_AT) != Some(&LABEL));
-        let mut rest = start.as_deref().unwrap_or_default().chain(bytes).take(most);
         let (end, mut jar) = (Cell::new(MAX_HEADER_BYTES), Jar::default());
-        let mut archive = tar::Archive::new(Fenced { bytes: &mut rest, at: 0, end: &end });
+        let mut archive = tar::Archive::new(Fenced { bytes: &mut *bytes, at: 0, end: &end });
         // Another may have been joined to it.
         archive.set_ignore_zeros(true);
-        let read = archive.entries()?.try_for_each(|entry| {
+        let read = archive.entries_with_seek()?.try_for_each(|entry| {
             let entry = entry?;
             let kind = entry.header().entry_type();
             let stored =
@@ -68,10 +68,8 @@ impl Opener<'_> {
         });
         self.finish(jar, place)?;
         match read {
-            Err(Stop::Gap(_)) => self.note_damage(&mut rest, place)?,
-            read => read?,
+            Err(Stop::Gap(Unread::Damaged)) => self.note_damage(bytes, place),
+            read => read,
         }
-        self.unpacked += most - rest.limit();
-        if rest.limit() == 0 { Err(Stop::Gap(Unread::TooLarge)) } else { Ok(()) }
     }
 }

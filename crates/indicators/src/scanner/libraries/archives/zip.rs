@@ -22,6 +22,18 @@ impl From<rawzip::Error> for Stop {
     }
 }
 
+pub(super) fn unpacking<'a>(
+    packed: impl Read + 'a,
+    method: CompressionMethod,
+    is_encrypted: bool,
+) -> Result<Box<dyn Read + 'a>, Stop> {
+    match method {
+        CompressionMethod::STORE if !is_encrypted => Ok(Box::new(packed)),
+        CompressionMethod::DEFLATE if !is_encrypted => Ok(Box::new(DeflateDecoder::new(packed))),
+        _ => Err(Stop::Gap(Unread::Sealed)),
+    }
+}
+
 impl Opener<'_> {
     pub(super) fn zip(
         &mut self,
@@ -53,19 +65,15 @@ impl Opener<'_> {
             };
             (count, first_at) = (count + 1, first_at.min(entry.local_header_offset()));
             if count % ENTRIES_BETWEEN_RESTS == 0 && !(self.may_go_on)() {
-                return Err(Stop::OutOfTime);
+                return Err(Stop::Altogether);
             }
             let inner = String::from_utf8_lossy(entry.file_path().as_bytes()).replace('\\', "/");
             let (way, may_go_on) = (entry.wayfinder(), self.may_go_on);
             let open = || {
                 let member = archive.get_entry(way)?;
                 let packed = Resting(member.reader(), may_go_on);
-                let plain: Box<dyn Read> = match entry.compression_method() {
-                    _ if entry.flags().is_encrypted() => return Err(Stop::Gap(Unread::Sealed)),
-                    CompressionMethod::STORE => Box::new(packed),
-                    CompressionMethod::DEFLATE => Box::new(DeflateDecoder::new(packed)),
-                    _ => return Err(Stop::Gap(Unread::Sealed)),
-                };
+                let plain =
+                    unpacking(packed, entry.compression_method(), entry.flags().is_encrypted())?;
                 Ok(member.verifying_reader(plain))
             };
             self.member(place, (&inner, way.uncompressed_size_hint()), &mut jar, open)?;
