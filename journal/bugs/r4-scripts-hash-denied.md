@@ -8,9 +8,8 @@
 
 **Cause.** By the time that the kernel reports an `exec`, its file is the interpreter.
 
-**Fix.** The kernel passes the script's name to the interpreter, which shows that there is one. The recorder looks for that file among those that the process holds, or under the process's root, and gives it an entry of its own. It has a hash only if the file has not changed since the start. A probe of the script's own file would be exact, but needs `fentry` or kprobes, which the recorder does not ask of a kernel.
+**Fix.** A script gets an entry of its own. The first version looked for its file up to 250 ms later, through the process. So 20 of 20 brief runs of `./x.sh` had no hash, and nor had 4 entries of one upgrade by dpkg, and ordinary hosts failed `list check` of hashes. Now the probe of `exec` says that there was a script, in which directory it was called, and which other processes have its root. It wakes the recorder, which finds and reads the file at once, on a thread of its own. [The design](../finding-a-script.md) has the options and figures.
 
-**Test.** `crates/recorder/tests/kernel/scripts.rs`.
+**Test.** `crates/recorder/tests/kernel/scripts.rs`. `a_brief_script_that_is_moved_before_the_recorder_gets_to_run_has_its_hash` is expected to fail.
 
-**Cost.** One more entry for each script. A brief one that was called by a relative path or in a container has no hash, so its host fails a question about hashes for that period.
-A model that tried the fix found that this is common: 20 of 20 brief runs of `./x.sh`, and 4 or 5 entries for one upgrade by dpkg. So `list check` of hashes is `incomplete` on ordinary hosts, where 0.3.0 gave a verified no. The fix stays, since a brief script that deletes itself is just what a dropper is, and that no was false. The exact probe would end the cost.
+**Cost.** One more entry for each script, and a waking of the recorder. A host still fails questions about hashes for the period if a script was changed, moved or deleted before the recorder got a processor, or was written within 30 ms before it ran and had ended by then, or is on tmpfs.

@@ -29,8 +29,15 @@ struct file { struct path f_path; struct inode *f_inode; };
 struct mm_struct { unsigned long arg_start, arg_end; };
 typedef struct { __u32 val; } kuid_t;
 struct cred { kuid_t euid; };
-struct task_struct { struct mm_struct *mm; const struct cred *cred; struct task_struct *real_parent, *group_leader; char comm[16]; };
-struct linux_binprm { struct file *file; const char *filename; };
+struct fs_struct { struct path root, pwd; };
+struct pid_namespace { struct task_struct *child_reaper; };
+struct nsproxy { struct pid_namespace *pid_ns_for_children; };
+struct task_struct {
+	struct mm_struct *mm; const struct cred *cred; struct task_struct *real_parent, *group_leader;
+	struct fs_struct *fs; struct nsproxy *nsproxy; int tgid; char comm[16];
+};
+// `interp` is `filename` unless an interpreter has taken the place of that file.
+struct linux_binprm { struct file *file; const char *filename, *interp; };
 #pragma clang attribute pop
 
 #define RING_BYTES (4 << 20)
@@ -46,7 +53,7 @@ struct linux_binprm { struct file *file; const char *filename; };
 #define PROMPT_RUNS 8
 
 enum kind { PROCESS, CONNECTION, LOOKUP, KINDS };
-enum { PATH_IS_CUT = 1, DATA_IS_CUT = 2, INBOUND = 4, REPEATED = 8, STREAM = 16 };
+enum { PATH_IS_CUT = 1, DATA_IS_CUT = 2, INBOUND = 4, REPEATED = 8, STREAM = 16, OF_A_SCRIPT = 32, HAS_DIRECTORY = 64 };
 enum { TCP = 6, UDP = 17, SYN = 0x02, ACK = 0x10 };
 
 struct head { __u64 since_boot_ns; __u32 kind, flags; };
@@ -55,8 +62,13 @@ struct process {
 	struct head head;
 	__u64 inode, size, changed_s;
 	__u32 changed_ns, device, pid, uid, called_bytes, path_bytes;
+	// Where two of the paths end: the program's, and that of the directory in which a script was called.
+	// The rest leads to a script's root from that of its `jailer`, unless that is 0.
+	__u32 program_end, directory_end, jailer;
+	// Its parent and its container's first process, or 0 for one that has another root.
+	__u32 neighbours[2], spare;
 	char parent_name[16];
-	// The name that it was called by, its path's parts from last to first, and its arguments.
+	// The name that it was called by, its paths' parts from last to first, and its arguments.
 	char data[2 * PATH_BYTES + NAME_BYTES + COMMAND_BYTES];
 };
 
@@ -135,20 +147,27 @@ static __always_inline __u64 wake_if_new(struct process *event)
 	return BPF_RB_FORCE_WAKEUP;
 }
 
-// Adds the file's path in its own mount namespace. Returns whether it is whole.
-static __always_inline bool add_path(struct process *event, struct file *file)
+// A directory or a file, as one mount shows it.
+struct place { struct vfsmount *mnt; struct dentry *dentry; };
+#define PLACE(from, ...) ((struct place){ BPF_CORE_READ(from, __VA_ARGS__.mnt), BPF_CORE_READ(from, __VA_ARGS__.dentry) })
+
+// Adds a path from `root`, or without one from the top of its mount namespace. Returns whether it is whole.
+static __always_inline bool add_path(struct process *event, struct place end, struct place root)
 {
-	struct dentry *dentry = BPF_CORE_READ(file, f_path.dentry);
+	struct dentry *dentry = end.dentry;
 	struct mount *mount = 0;
 	// Kept in the map, where the verifier does not follow each value that it could take.
 	volatile __u32 *used = &event->path_bytes;
+	__u32 offset = __builtin_preserve_field_info(mount->mnt, BPF_FIELD_BYTE_OFFSET);
 
-	mount = (void *)BPF_CORE_READ(file, f_path.mnt) - __builtin_preserve_field_info(mount->mnt, BPF_FIELD_BYTE_OFFSET);
+	mount = (void *)end.mnt - offset;
 	for (int step = 0; step < PATH_STEPS; step++) {
+		if (root.dentry && dentry == root.dentry && (void *)mount + offset == root.mnt)
+			return true;
 		if (dentry == BPF_CORE_READ(mount, mnt.mnt_root)) {
 			struct mount *above = BPF_CORE_READ(mount, mnt_parent);
 			if (above == mount)
-				return true;
+				return !root.dentry;
 			dentry = BPF_CORE_READ(mount, mnt_mountpoint);
 			mount = above;
 			continue;
@@ -161,10 +180,16 @@ static __always_inline bool add_path(struct process *event, struct file *file)
 		struct dentry *parent = BPF_CORE_READ(dentry, d_parent);
 		// A file that is only in memory is in no directory.
 		if (parent == dentry)
-			return true;
+			return !root.dentry;
 		dentry = parent;
 	}
 	return false;
+}
+
+static __always_inline __u32 pid_if_under(struct task_struct *task, struct place root)
+{
+	struct place own = PLACE(task, fs, root);
+	return own.mnt == root.mnt && own.dentry == root.dentry ? BPF_CORE_READ(task, tgid) : 0;
 }
 
 SEC("raw_tp/sched_process_exec")
@@ -195,8 +220,25 @@ int on_exec(struct bpf_raw_tracepoint_args *context)
 
 	struct file *file = BPF_CORE_READ(program, file);
 	identify(event, BPF_CORE_READ(file, f_inode));
-	if (!add_path(event, file))
+	if (!add_path(event, PLACE(file, f_path), (struct place){}))
 		event->head.flags |= PATH_IS_CUT;
+	event->program_end = event->directory_end = event->path_bytes;
+	event->jailer = 0;
+
+	// The kernel has closed a script by now. These are what it takes to find that once the process has gone.
+	struct place root = PLACE(task, fs, root);
+	struct task_struct *parent = BPF_CORE_READ(task, real_parent);
+	event->neighbours[0] = pid_if_under(parent, root);
+	event->neighbours[1] = pid_if_under(BPF_CORE_READ(task, nsproxy, pid_ns_for_children, child_reaper), root);
+	if (BPF_CORE_READ(program, interp) != BPF_CORE_READ(program, filename)) {
+		event->head.flags |= OF_A_SCRIPT;
+		if (event->data[0] != '/' && add_path(event, PLACE(task, fs, pwd), root))
+			event->head.flags |= HAS_DIRECTORY;
+		event->directory_end = event->path_bytes;
+		struct place outer = PLACE(parent, fs, root);
+		if (!event->neighbours[0] && outer.dentry && add_path(event, root, outer))
+			event->jailer = BPF_CORE_READ(parent, tgid);
+	}
 
 	__u64 start = BPF_CORE_READ(task, mm, arg_start), bytes = BPF_CORE_READ(task, mm, arg_end) - start;
 	__u64 at = (event->called_bytes + event->path_bytes) & (2 * PATH_BYTES - 1);
@@ -204,7 +246,9 @@ int on_exec(struct bpf_raw_tracepoint_args *context)
 		event->head.flags |= DATA_IS_CUT;
 		bytes = 0;
 	}
-	__u64 wake = wake_if_new(event), size = __builtin_offsetof(struct process, data) + at + bytes;
+	// Nothing keeps a script from being changed or deleted while it runs.
+	__u64 wake = event->head.flags & OF_A_SCRIPT ? BPF_RB_FORCE_WAKEUP : wake_if_new(event);
+	__u64 size = __builtin_offsetof(struct process, data) + at + bytes;
 	barrier_var(size);
 	if (size > sizeof(*event) || bpf_ringbuf_output(&events, event, size, wake))
 		count_lost(PROCESS);

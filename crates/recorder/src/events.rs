@@ -2,6 +2,7 @@
 
 use std::ffi::CStr;
 use std::net::Ipv6Addr;
+use std::path::Path;
 
 use nix::sys::stat::makedev;
 use tallyproof_history::{Connection, Direction, Tally};
@@ -9,18 +10,20 @@ use zerocopy::FromBytes;
 
 use crate::lookups::{self, Lookups};
 use crate::program::{self, FileVersion, Program, Run};
-use crate::scripts;
+use crate::scripts::Call;
 
 const PATH_IS_CUT: u32 = 1;
 const DATA_IS_CUT: u32 = 2;
 const INBOUND: u32 = 4;
 const REPEATED: u32 = 8;
 const STREAM: u32 = 16;
+const OF_A_SCRIPT: u32 = 32;
+const HAS_DIRECTORY: u32 = 64;
 
 /// Its times are milliseconds since boot.
 pub enum Event {
-    /// With its script, if the program is an interpreter that a script's first line names.
-    Ran(Run, Option<String>),
+    /// With its script, if the kernel has put an interpreter in that one's place.
+    Ran(Run, Option<Call>),
     Sent(Connection, Tally),
     LookedUp(Lookups, i64),
 }
@@ -45,6 +48,11 @@ struct Exec {
     uid: u32,
     called_bytes: u32,
     path_bytes: u32,
+    program_end: u32,
+    directory_end: u32,
+    jailer: u32,
+    neighbours: [u32; 2],
+    _spare: u32,
     parent_name: [u8; 16],
 }
 
@@ -82,7 +90,11 @@ impl Head {
         let (exec, rest) = Exec::read_from_prefix(bytes).ok()?;
         let (called, rest) = rest.split_at_checked(exec.called_bytes as usize)?;
         let (parts, arguments) = rest.split_at_checked(exec.path_bytes as usize)?;
-        let [called, parts] = [called, parts].map(String::from_utf8_lossy);
+        let (parts, jail) = parts.split_at_checked(exec.directory_end as usize)?;
+        let (parts, directory) = parts.split_at_checked(exec.program_end as usize)?;
+        let [called, parts, directory, jail] =
+            [called, parts, directory, jail].map(String::from_utf8_lossy);
+        let joined = |parts: &str| Vec::from_iter(parts.rsplit('\0')).join("/");
         // Such a link says nothing about the program.
         let is_nameless = called.starts_with("/dev/fd/") || called.starts_with("/proc/");
         let name = match is_nameless || called.is_empty() {
@@ -92,7 +104,7 @@ impl Head {
         let program = Program {
             name: name?.into(),
             name_is_cut: false,
-            path: (!self.has(PATH_IS_CUT)).then(|| Vec::from_iter(parts.rsplit('\0')).join("/")),
+            path: (!self.has(PATH_IS_CUT)).then(|| joined(&parts)),
             uid: exec.uid,
             parent: CStr::from_bytes_until_nul(&exec.parent_name)
                 .ok()
@@ -105,16 +117,15 @@ impl Head {
             size: exec.size,
             changed: (exec.changed_s, exec.changed_ns.into()),
         };
-        // The kernel gives an interpreter the very name by which the script was called.
-        let called = called.trim_end_matches('\0');
-        let is_another_file = parts.split('\0').next() != Some(scripts::file_name(called));
-        let script =
-            scripts::among(arguments, |it| is_another_file && !it.is_empty() && it == called);
-        let seen = Tally::started(self.at());
-        Some(Event::Ran(
-            Run { program, pid: exec.pid, file: Some(file), way_to_file: None, seen },
-            script,
-        ))
+        let script = self.has(OF_A_SCRIPT).then(|| Call {
+            name: called.trim_end_matches('\0').into(),
+            directory: self.has(HAS_DIRECTORY).then(|| Path::new("/").join(joined(&directory))),
+            jail: (exec.jailer != 0).then(|| (exec.jailer, joined(&jail).into())),
+            since_boot_ms: self.at(),
+        });
+        let (Exec { pid, neighbours, .. }, seen) = (exec, Tally::started(self.at()));
+        let run = Run { program, pid, neighbours, file: Some(file), read: None, seen };
+        Some(Event::Ran(run, script))
     }
 
     fn sent(&self, flow: &Flow) -> Event {

@@ -20,7 +20,7 @@ use tallyproof_facts::hasher::{Hasher, Reader};
 use tallyproof_history::{Log, Tally};
 use tallyproof_indicators::stamps::{Stamp, Writes};
 
-use crate::program::{FileVersion, Program, Run};
+use crate::program::{FileVersion, Program, Read, Run};
 
 const MAX_KNOWN: usize = 14_000;
 /// Each holds a file open.
@@ -73,7 +73,7 @@ struct Job {
     exe: PathBuf,
     /// The process's own program, unless it had already ended.
     held: Option<File>,
-    way_to_file: Option<PathBuf>,
+    roots: Vec<PathBuf>,
     path: Option<PathBuf>,
     earlier: Option<Reading>,
     mounts: u32,
@@ -97,9 +97,13 @@ impl Hashes {
     }
 
     pub fn record(&mut self, run: Run, log: &mut Log) {
+        if let Some(Read { sha256, is_certain }) = run.read {
+            let hashes = [Some(sha256)].into_iter().chain((!is_certain).then_some(None));
+            return hashes.for_each(|it| log.add(&run.program.sighting(it), run.seen));
+        }
         let earlier = run.file.and_then(|it| self.known.get(&it)).copied();
         let known = earlier.filter(|it| self.holds_for(it.holds, &run)).map(|it| it.sha256);
-        let Run { program, pid, file, way_to_file, seen } = run;
+        let (roots, Run { program, pid, file, seen, .. }) = (run.roots(), run);
         log.add(&program.sighting(known), seen);
         let Some(version) = file.filter(|_| known.is_none()) else { return };
         self.known.remove(&version);
@@ -114,8 +118,8 @@ impl Hashes {
             Entry::Vacant(room) => {
                 let (exe, path) = (exe_of(pid), program.path.as_ref().map(Into::into));
                 let (held, mounts) = (hold(&exe), self.mounts.changes());
-                let job =
-                    Job { version, exe: exe.clone(), held, way_to_file, path, earlier, mounts };
+                let roots = roots.chain(["/".into()]).collect();
+                let job = Job { version, exe: exe.clone(), held, roots, path, earlier, mounts };
                 self.hasher.add(version, version.device, move |reader| job.hash(reader));
                 room.insert(Waiting { exe, has_started_again: false, runs: HashMap::new() })
             }
@@ -180,14 +184,15 @@ impl Mounts {
 
 impl Job {
     fn hash(&self, reader: &Reader) -> Option<Hashed> {
-        let mut paths = self.way_to_file.iter().chain(&self.path);
-        let by_path = || paths.find_map(|it| self.hash_if_same(&hold(it)?, reader));
+        let path = self.path.as_ref().and_then(|it| it.strip_prefix("/").ok());
+        let under = |root: &PathBuf| self.hash_if_same(&hold(&root.join(path?))?, reader);
+        let by_path = || self.roots.iter().find_map(under);
         self.held.as_ref().and_then(|it| self.hash_if_same(it, reader)).or_else(by_path)
     }
 
     fn hash_if_same(&self, held: &File, reader: &Reader) -> Option<Hashed> {
         let mounting = self.stamp_if_alike(held)?.mounting;
-        let file = File::open(format!("/proc/self/fd/{}", held.as_raw_fd())).ok()?;
+        let file = File::open(path_to(held)).ok()?;
         let sha256 = match self.earlier {
             Some(Reading { sha256, holds: Holds::WhileMounted { mounting: same, .. } })
                 if mounting == Some(same) =>
@@ -232,6 +237,10 @@ fn exe_of(pid: u32) -> PathBuf {
 /// Refers to a file without opening it, which could block, or set off a device.
 pub fn hold(path: &Path) -> Option<File> {
     File::options().read(true).custom_flags(O_PATH).open(path).ok()
+}
+
+pub fn path_to(held: &File) -> PathBuf {
+    format!("/proc/self/fd/{}", held.as_raw_fd()).into()
 }
 
 fn weight(program: &Program) -> usize {

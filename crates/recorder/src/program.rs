@@ -13,11 +13,20 @@ const KEPT_NAME_BYTES: usize = 15;
 pub struct Run {
     pub program: Program,
     pub pid: u32,
+    /// Processes that have its root and may outlive it, or 0.
+    pub neighbours: [u32; 2],
     pub file: Option<FileVersion>,
-    /// Where that is, if it is not the process's own program.
-    pub way_to_file: Option<PathBuf>,
+    /// What was found in that, if it has been read already.
+    pub read: Option<Read>,
     /// In milliseconds since boot.
     pub seen: Tally,
+}
+
+#[derive(Clone, Copy)]
+pub struct Read {
+    pub sha256: [u8; 32],
+    /// Whether the file cannot have changed since it ran.
+    pub is_certain: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -39,6 +48,14 @@ pub struct FileVersion {
     pub size: u64,
     /// Its `ctime`, which only the kernel sets, in seconds and nanoseconds.
     pub changed: (i64, i64),
+}
+
+impl Run {
+    /// The ways to its root, of which any may be gone.
+    pub fn roots(&self) -> impl Iterator<Item = PathBuf> + Send + use<> {
+        let pids = [self.pid].into_iter().chain(self.neighbours).filter(|it| *it != 0);
+        pids.map(|it| format!("/proc/{it}/root").into())
+    }
 }
 
 impl Program {

@@ -1,8 +1,9 @@
 //! Takes events to the logs, and notes each way in which one can have been missed.
 
+use std::collections::VecDeque;
 use std::io;
 use std::path::Path;
-use std::sync::mpsc::{Receiver, SyncSender, TrySendError};
+use std::sync::mpsc::{Receiver, TrySendError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -13,7 +14,7 @@ use crate::events::Event;
 use crate::hashes::Hashes;
 use crate::kernel::Kernel;
 use crate::running::{self, Found};
-use crate::scripts::Started;
+use crate::scripts::{Scripts, Seeker};
 
 /// How often the logs may be written.
 const TURN: Duration = Duration::from_millis(250);
@@ -23,6 +24,8 @@ const RING_EVENTS: usize = 100_000;
 const LAST_TURNS: usize = 8;
 /// The two clocks can seem to part by less without any sleep.
 const SHORTEST_SLEEP_MS: i64 = 500;
+/// The record lacks a script that is being looked for, and may be only a few seconds behind.
+const LONGEST_SEARCH: Duration = Duration::from_secs(4);
 /// DNS over TLS, and over QUIC.
 const ENCRYPTED_DNS_PORT: u16 = 853;
 
@@ -30,9 +33,9 @@ pub struct Recorder {
     kernel: Kernel,
     hashes: Hashes,
     running: Receiver<Found>,
-    scripts: SyncSender<Started>,
-    /// How many of those have yet to come back.
-    scripts_sought: usize,
+    seeker: Seeker,
+    /// When it was given each script that has yet to come back.
+    sought: VecDeque<Instant>,
     /// When the last whole look at the running programs began. This clock stops while they are suspended.
     looked_at: Option<Instant>,
     /// The last turn, by that clock and in milliseconds since boot, which count sleep.
@@ -59,13 +62,14 @@ impl Recorder {
             Log::open(dir, (kind, kind.max_bytes()), started, now)
                 .with_context(|| format!("cannot read {}", dir.join(kind.name()).display()))
         });
-        let (scripts, running) = running::watch(cgroup)?;
+        let scripts = Scripts::default();
+        let (seeker, running) = (scripts.seeker()?, running::watch(cgroup, scripts)?);
         Ok(Self {
             kernel,
             hashes: Hashes::start()?,
             running,
-            scripts,
-            scripts_sought: 0,
+            seeker,
+            sought: VecDeque::new(),
             looked_at: None,
             caught_up_at: (Instant::now(), Moment::now()?.since_boot_ms),
             may_lose_sockets: cgroup::may_lose_sockets(),
@@ -94,12 +98,12 @@ impl Recorder {
 
     pub fn stop(mut self, occasion: Occasion) -> Result<()> {
         for _ in 0..LAST_TURNS {
-            if self.hashes.is_busy() || self.scripts_sought > 0 || self.looked_at.is_none() {
+            if self.hashes.is_busy() || !self.sought.is_empty() || self.looked_at.is_none() {
                 self.turn()?;
             }
         }
         let now = self.catch_up()?;
-        if self.looked_at.is_none() || self.scripts_sought > 0 {
+        if self.looked_at.is_none() || !self.sought.is_empty() {
             self.logs[Kind::Processes as usize].add_gap(Cause::OutOfSight, now.since_boot_ms);
         }
         let closed = self.logs.map(|log| log.close(occasion, now));
@@ -119,16 +123,13 @@ impl Recorder {
             processes.carry_over_sleep(then_ms..now.since_boot_ms, slept_ms);
         }
         let is_overdue = |it: Instant| it.elapsed().as_millis() as i64 > Kind::Processes.slack_ms();
-        if self.looked_at.is_some_and(is_overdue) {
+        let is_held_up = self.sought.front().is_some_and(|it| it.elapsed() > LONGEST_SEARCH);
+        if self.looked_at.is_some_and(is_overdue) || is_held_up {
             processes.add_gap(Cause::OutOfSight, now.since_boot_ms);
         }
         for found in self.running.try_iter() {
             match found {
                 Found::Run(run) => self.hashes.record(run, processes),
-                Found::Script(run) => {
-                    self.scripts_sought -= 1;
-                    self.hashes.record(run, processes);
-                }
                 Found::All(began) => {
                     self.looked_at = Some(began);
                     self.may_lose_sockets |= cgroup::may_lose_sockets();
@@ -150,21 +151,19 @@ impl Recorder {
     fn take_events(&mut self) -> Result<()> {
         let [processes, connections, domains] = &mut self.logs;
         self.hashes.collect(processes);
+        for run in self.seeker.1.try_iter() {
+            self.sought.pop_front();
+            self.hashes.record(run, processes);
+        }
         for _ in 0..RING_EVENTS {
             match self.kernel.next_event()? {
                 None => break,
                 Some(Event::Ran(run, script)) => {
-                    let since_boot_ms = run.seen.first;
-                    if let Some(script) = script {
-                        match self.scripts.try_send(Started {
-                            run: run.clone(),
-                            script,
-                            since_boot_ms,
-                        }) {
-                            Ok(()) => self.scripts_sought += 1,
-                            Err(TrySendError::Full(it) | TrySendError::Disconnected(it)) => {
-                                self.hashes.record(it.without_a_file(), processes);
-                            }
+                    match script.map(|it| self.seeker.0.try_send((run.clone(), it))) {
+                        None => {}
+                        Some(Ok(())) => self.sought.push_back(Instant::now()),
+                        Some(Err(TrySendError::Full(it) | TrySendError::Disconnected(it))) => {
+                            self.hashes.record(it.1.without_a_file().run_by(&run), processes);
                         }
                     }
                     self.hashes.record(run, processes);

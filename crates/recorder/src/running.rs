@@ -4,64 +4,53 @@
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::PathBuf;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
+use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use nix::libc::ESRCH;
+use procfs::process::{Process, Stat, StatFlags};
 use tallyproof_facts::ProcessName;
 use tallyproof_history::{Moment, Tally};
 use tallyproof_indicators::stamps::Stamp;
 
 use crate::cgroup::Cgroup;
 use crate::program::{self, MAX_COMMAND_BYTES, Program, Run};
-use crate::scripts::{self, Scripts, Started};
+use crate::scripts::{self, Call, Scripts};
 
 /// Well within the slack of [`Kind::Processes`](tallyproof_history::Kind).
 const PAUSE: Duration = Duration::from_secs(20);
 
 pub enum Found {
     Run(Run),
-    /// The entry for one that was sent to the thread.
-    Script(Run),
     /// Every process that was running then has been sent, or has ended.
     All(Instant),
 }
 
 /// Looks on a thread of its own, since reading a process's arguments can wait for its memory.
-/// Between looks it finds the scripts that it is sent, which can wait for a disk.
-pub fn watch(cgroup: Cgroup) -> io::Result<(SyncSender<Started>, Receiver<Found>)> {
+pub fn watch(cgroup: Cgroup, scripts: Scripts) -> io::Result<Receiver<Found>> {
     let (sender, receiver) = mpsc::sync_channel(2048);
-    let (to_find, started) = mpsc::sync_channel(512);
-    let mut scripts = Scripts::default();
     thread::Builder::new().name("running".into()).spawn(move || {
         loop {
-            if let Err(error) = look(&cgroup, &mut scripts, &sender) {
+            if let Err(error) = look(&cgroup, &scripts, &sender) {
                 tracing::warn!("cannot list the running programs: {error}");
             }
-            let next = Instant::now() + PAUSE;
-            while let Some(left) = next.checked_duration_since(Instant::now()) {
-                match started.recv_timeout(left) {
-                    Ok(it) => _ = sender.send(Found::Script(scripts.run_of(it))),
-                    Err(RecvTimeoutError::Timeout) => {}
-                    Err(RecvTimeoutError::Disconnected) => return,
-                }
-            }
+            thread::sleep(PAUSE);
         }
     })?;
-    Ok((to_find, receiver))
+    Ok(receiver)
 }
 
-fn look(cgroup: &Cgroup, scripts: &mut Scripts, sender: &SyncSender<Found>) -> io::Result<()> {
+fn look(cgroup: &Cgroup, scripts: &Scripts, sender: &SyncSender<Found>) -> io::Result<()> {
     let (began, now) = (Instant::now(), Moment::now()?);
     let mut pids = cgroup.pids()?;
     pids.sort_unstable();
-    scripts.forget_all_but(&pids);
+    scripts.forget_all_but(&pids, began);
     for pid in pids {
         match read(pid, now.since_boot_ms) {
             Ok(Some((run, arguments))) => {
-                if let Some(started) = script_of(&run, &arguments, scripts) {
-                    _ = sender.send(Found::Run(scripts.run_of(started)));
+                if let Some(script) = script_of(&run, &arguments, scripts) {
+                    _ = sender.send(Found::Run(script));
                 }
                 _ = sender.send(Found::Run(run));
             }
@@ -76,7 +65,7 @@ fn look(cgroup: &Cgroup, scripts: &mut Scripts, sender: &SyncSender<Found>) -> i
 }
 
 /// A script's process has the script's name, which its first argument and its program lack.
-fn script_of(run: &Run, arguments: &[u8], scripts: &Scripts) -> Option<Started> {
+fn script_of(run: &Run, arguments: &[u8], scripts: &Scripts) -> Option<Run> {
     let Program { name, path, .. } = &run.program;
     let has_its_name = |it: &str| scripts::file_name(it) == name;
     let script = match scripts.called_by(run.pid) {
@@ -84,9 +73,14 @@ fn script_of(run: &Run, arguments: &[u8], scripts: &Scripts) -> Option<Started> 
         _ if name.is_empty() || path.as_deref().is_some_and(has_its_name) => return None,
         _ => scripts::among(arguments, has_its_name)?,
     };
-    let ticks = procfs::process::Process::new(run.pid as i32).ok()?.stat().ok()?.starttime;
-    let since_boot_ms = ((ticks + 1) * 1000 / procfs::ticks_per_second()) as i64;
-    Some(Started { run: run.clone(), script, since_boot_ms })
+    let process = Process::new(run.pid as i32).ok()?;
+    let Stat { starttime, flags, ppid, .. } = process.stat().ok()?;
+    let since_boot_ms = ((starttime + 1) * 1000 / procfs::ticks_per_second()) as i64;
+    let call = Call { name: script, directory: process.cwd().ok(), jail: None, since_boot_ms };
+    let forked_from = (flags & StatFlags::PF_FORKNOEXEC.bits() != 0).then_some(ppid as u32);
+    // One that has ended meanwhile shows no file, and is passed over as if it had ended sooner.
+    let script = scripts.run_of(run, &call, forked_from);
+    (script.file.is_some() || process.exe().is_ok()).then_some(script)
 }
 
 /// The run and its arguments. `None` for the kernel's own threads, and for a process that has ended or is starting another program.
@@ -132,5 +126,5 @@ fn read(pid: u32, since_boot_ms: i64) -> io::Result<Option<(Run, Vec<u8>)>> {
         command: (arguments.len() <= MAX_COMMAND_BYTES).then(|| program::command(&arguments)),
     };
     let seen = Tally::under_way(since_boot_ms);
-    Ok(Some((Run { program, pid, file, way_to_file: None, seen }, arguments)))
+    Ok(Some((Run { program, pid, neighbours: [0; 2], file, read: None, seen }, arguments)))
 }
