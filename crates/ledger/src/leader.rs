@@ -104,9 +104,13 @@ impl Node {
 
     /// Waits until everything committed before the call has been applied here.
     pub async fn sync(&self, deadline: Instant) -> Result<(), Unavailable> {
-        let Done::Barrier(index) = self.delegate(Task::Barrier, deadline).await? else {
-            return Err(wrong_result());
+        let call = async {
+            match self.delegate(Task::Barrier, deadline).await? {
+                Done::Barrier(index) => Ok(index),
+                _ => Err(wrong_result()),
+            }
         };
+        let index = self.barriers.pass(deadline, call).await.ok_or_else(no_reply)??;
         let wait = self.raft()?.wait(Some(deadline.saturating_duration_since(Instant::now())));
         let applied = wait.applied_index_at_least(Some(index), "sync").await;
         applied.map(drop).map_err(|_| Unavailable::new("this querier is catching up"))
@@ -132,7 +136,7 @@ impl Node {
     /// Sends the task to the leader, retrying until `deadline`. If no leader is known, or the
     /// leader did not reply, each peer in turn is asked to forward the task.
     async fn delegate(&self, task: Task, deadline: Instant) -> Result<Done, Unavailable> {
-        let mut failure = Unavailable::new("the leader did not reply in time");
+        let mut failure = no_reply();
         if deadline <= Instant::now() {
             return Err(failure);
         }
@@ -456,6 +460,10 @@ pub fn too_few_disks() -> Unavailable {
     Unavailable::new(format!(
         "saving an answer needs {COPIES} queriers, and fewer are in reach and keeping up"
     ))
+}
+
+fn no_reply() -> Unavailable {
+    Unavailable::new("the leader did not reply in time")
 }
 
 pub fn wrong_result() -> Unavailable {

@@ -8,6 +8,7 @@ mod absence;
 mod appended;
 mod appliers;
 mod backup;
+mod barriers;
 mod calls;
 mod clocks;
 mod conditions;

@@ -16,6 +16,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 
 use crate::appliers::Appliers;
+use crate::barriers::Barriers;
 use crate::clocks::Clocks;
 use crate::consensus::{LeaderId, LogId, Types, Vote};
 use crate::kinship::{Kinship, different_histories};
@@ -57,6 +58,7 @@ pub struct Node {
     pub kept_check: watch::Sender<Option<KeptCheck>>,
     /// Each open call to another querier holds a clone.
     pub open_calls: Arc<()>,
+    pub barriers: Barriers,
     /// Each call that this querier is serving holds a receiver.
     pub serving: watch::Sender<()>,
     /// See [`crate::links::Links::poorly_linked`].
@@ -146,6 +148,7 @@ impl Node {
             listener: watch::Sender::new(None),
             kept_check: watch::Sender::new(None),
             open_calls: Arc::default(),
+            barriers: Barriers::default(),
             clocks: Clocks::default(),
             kinship: Kinship::default(),
             holds: Holds::default(),

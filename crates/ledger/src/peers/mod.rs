@@ -51,8 +51,10 @@ pub enum Lane {
 impl Lane {
     fn max_idle(self) -> usize {
         match self {
-            Lane::Ledger | Lane::Signals => 16,
-            Lane::Calls => 64,
+            Lane::Signals => 16,
+            Lane::Ledger => 64,
+            // A question in flight holds one, and another for its progress.
+            Lane::Calls => 256,
             Lane::Pulses(_) | Lane::Applied => 1,
         }
     }

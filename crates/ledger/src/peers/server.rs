@@ -15,7 +15,7 @@ use crate::consensus::Types;
 use crate::node::Node;
 use crate::{Unavailable, absence, appliers, calls, kinship};
 
-const MAX_CONNECTIONS: usize = 2048;
+const MAX_CONNECTIONS: usize = 4096;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// With the usual backlog of 128, a burst of calls would lose SYNs, and each would wait a second.

@@ -3,6 +3,8 @@
 use std::error::Error;
 use std::sync::Arc;
 
+use rustls::crypto::CryptoProvider;
+use rustls::crypto::ring::kx_group::X25519;
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
@@ -46,6 +48,13 @@ fn credential(secret: &[u8; 32]) -> Result<Credential, Box<dyn Error>> {
     Ok((certificate, key))
 }
 
+/// rustls would use P-384, which takes 2 ms at each end. A burst of questions opens a connection for
+/// each, on the threads that also run Raft. Every release has X25519.
+#[expect(deprecated, reason = "ring lacks post-quantum key exchange, but is far lighter to build")]
+fn provider() -> Arc<CryptoProvider> {
+    Arc::new(CryptoProvider { kx_groups: vec![X25519], ..rustls::crypto::ring::default_provider() })
+}
+
 fn derive(own: &[u8; 32], others: &[[u8; 32]]) -> Result<PeerTls, Box<dyn Error>> {
     let (certificate, key) = credential(own)?;
     let mut roots = RootCertStore::empty();
@@ -55,11 +64,7 @@ fn derive(own: &[u8; 32], others: &[[u8; 32]]) -> Result<PeerTls, Box<dyn Error>
     }
     let roots = Arc::new(roots);
 
-    #[expect(
-        deprecated,
-        reason = "ring lacks post-quantum key exchange, but is far lighter to build"
-    )]
-    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let provider = provider();
     let verifier =
         WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
     let mut server = ServerConfig::builder_with_provider(provider.clone())
