@@ -1,6 +1,6 @@
 # A mended host matches the record for another module stream
 
-**State:** fixed
+**State:** partly fixed
 
 **Found by** a model that was mending how advisories are read.
 
@@ -10,6 +10,6 @@
 
 **Fix.** A release mends a flaw once in each stream. So of two modular fixes of one flaw, the higher now starts at its own series, and the versions between the two series are `=unknown`. Hosts could tell their streams, but records do not name theirs, and a stream's lesser packages do not follow its number.
 
-**Test.** `a_host_is_judged_by_the_record_for_its_own_module_stream`.
+**Test.** `a_host_is_judged_by_the_record_for_its_own_module_stream`. `a_host_does_not_match_a_flaw_that_has_a_record_only_for_a_newer_module_stream` is expected to fail.
 
 **Cost.** A host that has moved to a later minor version of the older stream fails, where it matched. With only the newer stream's record for a flaw, a host of the older one still matches.

@@ -169,3 +169,13 @@ fn a_mended_host_denies_records_in_which_another_vendor_names_its_package_differ
         "failed over another vendor's name"
     );
 }
+
+#[test]
+// Known bug (wrong answer): journal/bugs/r4-module-streams.md
+#[should_panic(expected = "matched a record for another stream alone")]
+fn a_host_does_not_match_a_flaw_that_has_a_record_only_for_a_newer_module_stream() {
+    let host = with_package("rhel", "9.4", "rpm", "18.20.4-1.module+el9.4.0+22195+c221878e");
+    let fix = "0:20.16.0-1.module+el9.4.0+22197+9e60f127";
+    let verdict = is_affected(&host, &[&fixed_in("Red Hat:enterprise_linux:9::appstream", fix)]);
+    assert_ne!(verdict, Some(true), "matched a record for another stream alone");
+}
