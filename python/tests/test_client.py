@@ -157,6 +157,9 @@ class ClientTest(LabTest):
         rows = [(row.host, row.state) for row in hunt.rows().known]
         self.assertEqual(rows, [(first, "cleared"), *((it, "matched") for it in rest)])
         self.assertEqual(hunt.hosts("cleared"), [first])
+        rows = msgspec.to_builtins(list(hunt.rows().known))
+        with_another = verify_rows([*rows, rows[0] | {"state": "matched"}], self.client.fleet())
+        self.assertEqual(with_another.signed, (first, *rest), "a host that matches again counts once")
 
     def test_a_partial_value_rules_nothing_out_and_is_signed_as_partial(self):
         hunt = self.hunt("n < 2", "[1, n].map(it, 6 / it)")

@@ -237,4 +237,14 @@ mod tests {
         assert_eq!(intervals(true), [[2, 3], [1, 1]]);
         assert_eq!(intervals(false), [[2, 2], [1, 1]], "as it was when it was saved");
     }
+
+    #[test]
+    // Known bug (wrong answer): journal/evidence-6.md
+    #[should_panic(expected = "it is ruled out")]
+    fn an_unnamed_value_may_be_a_list_with_a_gap() {
+        let values = vec![HostValue::from_json(r#"["a","b"]"#).unwrap()];
+        let grouping = Grouping { values, unnamed: 1, of_matches: vec![0, 0, 1] };
+        let groups = Breakdown::of_grouping(&grouping, 0, true).groups;
+        assert_eq!(groups[0].interval, [2, 3], "it is ruled out");
+    }
 }

@@ -1,5 +1,6 @@
 //! A restore neither raises an alarm by what has changed since its backup, nor ends one that is open.
 
+use jiff::Timestamp;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tallyproof_api::notice::{Notifier, Power};
@@ -55,7 +56,7 @@ fn an_alarm_that_had_ended_is_not_raised_under_a_later_question() {
 }
 
 #[test]
-fn no_alarm_is_raised_by_the_backups_question_while_keepsakes_are_awaited() {
+fn no_monitor_is_checked_by_the_backups_question_while_keepsakes_are_awaited() {
     let mut rig = Rig::start(3, 1, 1);
     set(&rig, "patch == 'old'");
     await_monitor(&rig, "it is checked", |it| it["last_check"]["count"] == 0);
@@ -65,7 +66,11 @@ fn no_alarm_is_raised_by_the_backups_question_while_keepsakes_are_awaited() {
     pass_all_on(&rig, &["r0"]);
     rig.signal("r0", Signal::STOP);
     restart_from_backup(&mut rig);
+    let restored = Timestamp::now();
     await_unconfirmed(&rig);
+    let waiting = await_monitor(&rig, "it can be read", |it| it["where"] == "patch == 'old'");
+    let checked: Timestamp = serde_json::from_value(waiting["last_check"]["at"].clone()).unwrap();
+    assert!(checked < restored, "it was checked by the backup's question");
     rig.signal("r0", Signal::CONT);
     await_whole(&rig);
     await_monitor(&rig, "it is checked", |it| it["last_check"]["count"] == 0);
