@@ -444,7 +444,7 @@ impl Querier {
             self.fleet.trouble.note(now);
         }
         if sweep.awaited().is_empty() && !std::mem::replace(&mut sweep.is_accounted, true) {
-            self.fleet.account(now, sweep.account(&self.fleet));
+            self.fleet.account(sweep.account(&self.fleet));
         }
         if !sweep.awaits_hosts(now) && !std::mem::replace(&mut sweep.has_called_roll, true) {
             self.fleet.call_roll(sweep.roll());
@@ -652,8 +652,7 @@ impl Node for Querier {
                 self.copy_newest_sweep();
             }
 
-            let needed = self.time_needed();
-            self.events.extend(self.queue.take_late(now, needed).map(Event::Refused));
+            self.events.extend(self.queue.take_late(now, schedule::LEAST_TIME).map(Event::Refused));
             for _ in 0..self.sweeps.len() {
                 let mut sweep = self.sweeps.remove(0);
                 if sweep.wake_at() > now || self.advance(now, &mut sweep, out) {
@@ -677,7 +676,7 @@ impl Node for Querier {
 
     fn wake_at(&self) -> Option<Time> {
         (self.sweeps.iter().map(OpenSweep::wake_at))
-            .chain(self.queue.next_late(self.time_needed()))
+            .chain(self.queue.next_late(schedule::LEAST_TIME))
             .chain(self.closed.iter().map(OpenSweep::listens_until))
             .chain(self.next_start())
             .chain(self.lookups.wake_at())

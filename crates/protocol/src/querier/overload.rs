@@ -15,15 +15,6 @@ pub enum Stage {
     Overloaded,
 }
 
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub enum Extent {
-    FewStores,
-    /// Under a fifth of the stores.
-    SomeStores,
-    #[default]
-    Fleet,
-}
-
 /// The finding that the relays leave out a fifth of the fleet, and that fewer questions would not bring it.
 #[derive(Clone, Copy)]
 pub struct Hiding {
@@ -43,8 +34,6 @@ pub struct Overload {
     is_ruled_out: bool,
     /// While it stands, no lateness is put down to the load.
     hiding: Option<Hiding>,
-    /// Who was late, when that last spoiled an answer.
-    pub extent: Extent,
 }
 
 impl Overload {

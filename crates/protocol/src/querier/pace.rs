@@ -1,5 +1,5 @@
-//! How much the whole fleet is asked at once. Relays with many stores, machines with many relays and this
-//! querier's own link may all fall behind, and neither distance nor a few stores can look like that.
+//! How much the whole fleet is asked at once. One figure is measured: how long a sweep takes to hear half of
+//! the hosts, for the work that it brings. No store, and no minority of the relays, can move that.
 
 use std::time::Duration;
 
@@ -28,13 +28,16 @@ const ALWAYS_FITTING: usize = 64;
 
 const WIDEST: usize = Form::Paged.max_queries();
 
+/// A sweep of much less work than this takes mostly its round trip, and so says little of the rate.
+const TELLING_WORK: f64 = 150_000.0;
+
 /// So few queries are not taken for the cause of any lateness until an answer is spoiled.
 pub const MODEST_WIDTH: usize = 16;
 
 /// The other queriers copy the sweeper's, so that the next sweeper is as careful as the last.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Pace {
-    /// How fast a sweep starts its flows.
+    /// The work that the fleet takes in a second, in hosts of a sweep with one query.
     pub hosts_per_s: f64,
     /// The most queries in a sweep.
     pub width: f64,
@@ -43,7 +46,8 @@ pub struct Pace {
 }
 
 pub struct Limits {
-    hosts_per_s: Limit,
+    /// By the last two sweeps, the latest first. The better counts, so one stall moves nothing.
+    rates: [f64; 2],
     width: Limit,
     pub window: Window,
     pub busy_for: Duration,
@@ -59,9 +63,9 @@ pub struct Size {
 
 impl Default for Limits {
     fn default() -> Self {
-        let (rate, most) = (TUNING.hosts_per_s, WIDEST as f64);
+        let most = WIDEST as f64;
         Self {
-            hosts_per_s: Limit::new(rate, rate / 60.0..=rate * 5.0),
+            rates: [TUNING.hosts_per_s; 2],
             width: Limit::new(most, 1.0..=most),
             window: Window::default(),
             busy_for: TUNING.initial_rtt,
@@ -71,23 +75,41 @@ impl Default for Limits {
 
 impl Limits {
     pub fn pace(&self) -> Pace {
-        Pace {
-            hosts_per_s: self.hosts_per_s.get(),
-            width: self.width.get(),
-            busy_for: self.busy_for,
-        }
+        Pace { hosts_per_s: self.rate(), width: self.width.get(), busy_for: self.busy_for }
     }
 
     pub fn set_pace(&mut self, pace: Pace) {
-        self.hosts_per_s.set(pace.hosts_per_s);
+        self.rates = [pace.hosts_per_s; 2];
         self.width.set(pace.width);
         self.busy_for = pace.busy_for;
     }
 
+    fn rate(&self) -> f64 {
+        self.rates[0].max(self.rates[1]).max(TUNING.hosts_per_s / 60.0)
+    }
+
+    /// How long after its round trip a sweep has heard half of the hosts.
+    pub fn half_time(&self, hosts: usize, queries: usize) -> Duration {
+        Duration::from_secs_f64(work(hosts, queries, QUERY_COST) / self.rate())
+    }
+
+    /// The most queries whose [`Self::half_time`] is within this.
+    pub fn width_within(&self, hosts: usize, time: Duration) -> usize {
+        let spare = time.as_secs_f64() * self.rate() - hosts as f64;
+        1 + (spare / hosts.clamp(1, QUERY_COST) as f64) as usize
+    }
+
+    /// Takes the [`Self::half_time`] that a sweep has shown.
+    pub fn measure(&mut self, size: Size, half_time: Duration) {
+        let work = work(size.hosts, size.queries, QUERY_COST) + TELLING_WORK;
+        let seconds = half_time.as_secs_f64() + TELLING_WORK / TUNING.hosts_per_s;
+        self.rates = [work / seconds, self.rates[0]];
+    }
+
     /// The time over which to start the flows of this many hosts.
     pub fn spread(&self, hosts: usize, queries: usize) -> Duration {
-        let work = hosts + queries.saturating_sub(1) * hosts.min(VERDICTS_COST);
-        Duration::from_secs_f64(work as f64 / self.hosts_per_s.get()).min(LONGEST_SPREAD)
+        Duration::from_secs_f64(work(hosts, queries, VERDICTS_COST) / self.rate())
+            .min(LONGEST_SPREAD)
     }
 
     /// Whether a sweep has a lone query, or its others add less work than one would in a large fleet.
@@ -107,19 +129,6 @@ impl Limits {
     /// Whether the fleet has lately had too many queries.
     pub fn is_narrowed(&self) -> bool {
         self.width() < MODEST_WIDTH
-    }
-
-    /// Learns from a sweep whose last flows met this `queue`. A short one is allowed, so that the pace keeps
-    /// trying to rise. It rises gently, since a queue that overflows gives no warning.
-    pub fn follow_queue(&mut self, now: Time, size: Size, queue: Duration) {
-        let target = TUNING.shortest_pause + self.spread(size.hosts, size.queries) / 10;
-        self.hosts_per_s.follow(
-            now,
-            size.started_at,
-            self.hosts_per_s.get(),
-            queue.max(target * 4 / 5),
-            target,
-        );
     }
 
     /// Learns from a sweep whose witnesses were this late. Late receipts do not narrow a sweep, since each
@@ -151,6 +160,11 @@ impl Limits {
         self.width.follow(now, size.started_at, used as f64, lag, TUNING.lag);
         self.width.set(self.width.get().max((least_width(size.hosts)) as f64));
     }
+}
+
+/// In hosts of a sweep with one query.
+fn work(hosts: usize, queries: usize, query_cost: usize) -> f64 {
+    (hosts + queries.saturating_sub(1) * hosts.min(query_cost)) as f64
 }
 
 fn least_width(hosts: usize) -> usize {

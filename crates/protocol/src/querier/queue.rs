@@ -113,6 +113,10 @@ impl Queue {
         Some((times.clone().max()? + pauses * pause).min(times.min()? + PAUSES_TO_GATHER * pause))
     }
 
+    pub fn first_asked_at(&self) -> Option<Time> {
+        self.0.iter().map(|it| it.asked_at).min()
+    }
+
     pub fn has_narrow(&self) -> bool {
         self.0.iter().any(|it| it.is_narrow)
     }
@@ -162,15 +166,15 @@ impl Queue {
         self.0.pop_back()
     }
 
-    /// About how many more questions like this one so many sweeps could carry.
-    pub fn room_for(&self, prompt: &Prompt, sweeps: usize, capacity: Capacity) -> usize {
-        let (form, mut seen) = (capacity.form, HashSet::new());
+    /// About how many more questions like this one so many sweeps could carry, with so many queries in all.
+    pub fn room_for(&self, prompt: &Prompt, (sweeps, width): (usize, usize), form: Form) -> usize {
+        let mut seen = HashSet::new();
         let queries = self.0.iter().filter(|it| seen.insert(it.key()));
         let bytes: usize = queries.map(|it| Fill::weight(&it.prompt)).sum();
         let by_size =
             (sweeps * form.max_bytes()).saturating_sub(bytes) / Fill::weight(prompt).max(1);
         by_size
-            .min((sweeps * capacity.queries).saturating_sub(seen.len()))
+            .min(width.saturating_sub(seen.len()))
             .min((sweeps * form.max_queries()).saturating_sub(self.len()))
     }
 

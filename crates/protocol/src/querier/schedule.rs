@@ -10,11 +10,11 @@ use rand::RngExt;
 
 use super::{
     Querier,
-    overload::{Extent, Stage},
+    overload::Stage,
     pace::{MODEST_WIDTH, Pace},
     queue::{Capacity, Request, Ticket},
     scope::Scope,
-    sweep::{Busy, OpenSweep},
+    sweep::OpenSweep,
 };
 use crate::{Time, tuning::TUNING, wire::Prompt};
 
@@ -22,8 +22,14 @@ use crate::{Time, tuning::TUNING, wire::Prompt};
 /// that no host matches.
 const IDLE_QUESTION: &str = "false";
 
-/// A question is accepted only if its sweep is expected to start within this time.
-const MAX_QUEUE_WAIT: Duration = Duration::from_millis(1600);
+/// A sweep that has less time than this would look like an attack when that ran out.
+pub const LEAST_TIME: Duration = TUNING.lag.saturating_add(TUNING.long_patience);
+
+/// What a sweep needs beyond its half time: a round trip, its far stores and its witnesses.
+const TAIL: Duration = Duration::from_millis(1900);
+
+/// The time that the service gives a question, unless its caller is in a hurry.
+const FULL_TIME: Duration = Duration::from_secs(4);
 
 /// A querier that lost the lead for hearing nobody sweeps this often, until it hears somebody.
 pub const RECHECK_EVERY: Duration = Duration::from_secs(45);
@@ -33,14 +39,16 @@ pub const RECHECK_EVERY: Duration = Duration::from_secs(45);
 const LONGEST_HOLD: Duration = Duration::from_millis(800);
 
 impl Querier {
-    /// A sweep that ran out of time would look like an attack. If the fleet cannot take all the questions, it
-    /// gets those that have the most time left.
-    pub(super) fn time_needed(&self) -> Duration {
-        let limits = &self.fleet.limits;
-        let is_full = self.queue.len() >= limits.width();
-        TUNING.lag
-            + TUNING.long_patience
-            + if is_full { TUNING.wary_patience } else { Duration::ZERO }
+    /// How long a sweep of the waiting questions needs for its answers.
+    fn time_needed(&self) -> Duration {
+        let queries = self.queue.len().min(self.capacity().queries);
+        LEAST_TIME.max(self.fleet.limits.half_time(self.topology.hosts.len(), queries) + TAIL)
+    }
+
+    /// How long a sweep of so many queries keeps the next from starting.
+    fn clear_time(&self, queries: usize) -> Duration {
+        let half_time = self.fleet.limits.half_time(self.topology.hosts.len(), queries);
+        half_time + self.fleet.limits.busy_for.min(TUNING.short_patience + TUNING.initial_rtt)
     }
 
     /// How long the next sweep will keep the fleet busy.
@@ -75,7 +83,7 @@ impl Querier {
 
     /// About how many more questions like this one could be started in time.
     pub(super) fn room_for(&self, now: Time, prompt: &Prompt) -> usize {
-        self.queue.room_for(prompt, self.sweeps_in_time(now), self.capacity())
+        self.queue.room_for(prompt, self.sweeps_in_time(now), self.fleet.form)
     }
 
     /// Whether an asker with `held` questions in flight may add this one.
@@ -88,9 +96,23 @@ impl Querier {
         self.queue.tickets()
     }
 
-    fn sweeps_in_time(&self, now: Time) -> usize {
-        let later = MAX_QUEUE_WAIT.div_duration_f64(self.sweep_time().min(TUNING.lag)) as usize;
-        1 + if now < self.fleet.overload.until(Stage::Overloaded) { later.min(1) } else { later }
+    /// How many sweeps can start in time for a question that is asked now, and how many queries they can finish.
+    /// Each takes all that wait, so a further one counts only behind one that is full.
+    fn sweeps_in_time(&self, now: Time) -> (usize, usize) {
+        let (hosts, full) = (self.topology.hosts.len(), self.capacity().queries);
+        let busy = self.sweeps.iter().filter(|it| it.is_busy);
+        let free_at = busy.map(|it| it.started_at + self.clear_time(it.queries.len()));
+        let mut start =
+            free_at.fold(now.max(self.fleet.overload.until(Stage::Overloaded)), Time::max);
+        let mut deadline = self.queue.first_asked_at().unwrap_or(now) + FULL_TIME;
+        let (mut sweeps, mut queries) = (0, 0);
+        while queries == sweeps * full && (sweeps == 0 || start + LEAST_TIME < deadline) {
+            let spare = (deadline - start).saturating_sub(TAIL);
+            let width = self.fleet.limits.width_within(hosts, spare).max(MODEST_WIDTH).min(full);
+            (sweeps, queries) = (sweeps + 1, queries + width);
+            (start, deadline) = (start + self.clear_time(width), now + FULL_TIME);
+        }
+        (sweeps, queries)
     }
 
     /// Whether nobody waits for a sweep that has begun.
@@ -107,35 +129,20 @@ impl Querier {
             return None;
         }
         // A store that is two sweeps behind would fall further behind with each, until none heard it.
-        let is_behind = self.sweeps.iter().rev().skip(1).any(OpenSweep::has_a_full_link);
+        // That holds up no question that is most likely about others.
+        let late_at = self.queue.next_late(self.time_needed());
+        let is_behind = self.sweeps.iter().rev().skip(1).any(|it| it.has_laggards);
         let wanted = match is_behind && !self.queue.has_narrow() {
-            true => {
-                let late_at = self.queue.next_late(self.time_needed()).unwrap_or(Time::NEVER);
-                wanted.max(late_at.min(self.started_at + TUNING.lag))
-            }
+            true => wanted.max(late_at.unwrap_or(Time::NEVER).min(self.started_at + TUNING.lag)),
             false => wanted,
         };
-        // A few late stores do not hold up a question that is most likely about others.
-        let matters = if self.queue.has_narrow() { Busy::Fleet } else { Busy::FewStores };
-        let (limits, mut busy) =
-            (&self.fleet.limits, self.sweeps.iter().filter(|it| it.busy >= matters));
-        let overload = &self.fleet.overload;
+        let (limits, overload) = (&self.fleet.limits, &self.fleet.overload);
+        let mut busy = self.sweeps.iter().filter(|it| it.is_busy);
         // A fleet with a backlog is left to work it off, but is tried now and then.
-        let tried_at = self.started_at
-            + if overload.extent == Extent::FewStores && matters == Busy::Fleet {
-                TUNING.lag
-            } else {
-                3 * TUNING.long_patience
-            };
+        let tried_at = self.started_at + 3 * TUNING.long_patience;
         // Sweeps that have been answered hold no lone question for so long that it would be refused.
         let is_alone = self.queue.len() == 1 && self.has_no_caller();
-        // Nor do some late stores hold a narrow one that long.
-        let is_elsewhere = overload.extent != Extent::Fleet && matters == Busy::Fleet;
-        let tried_at = self
-            .queue
-            .next_late(self.time_needed())
-            .filter(|_| is_alone || is_elsewhere)
-            .map_or(tried_at, |it| it.min(tried_at));
+        let tried_at = late_at.filter(|_| is_alone).map_or(tried_at, |it| it.min(tried_at));
         let load = busy.clone().flat_map(|it| &it.queries).filter(|it| !it.is_answered).count();
         let Some(last) = busy.next_back() else {
             return Some(wanted.max(overload.until(Stage::Overloaded).min(tried_at)));
@@ -151,7 +158,7 @@ impl Querier {
             limits.is_light(self.topology.hosts.len(), last.queries.len().max(self.queue.len()));
         let is_quick = limits.busy_for < last.median_trip + TUNING.short_patience;
         let is_quiet = busy.next().is_none()
-            && ((is_light && (is_quick || last.has_the_bulk())) || last.is_on_time);
+            && ((is_light && (is_quick || !last.lacks_most())) || last.is_on_time);
         let all_started_at = last.started_at + last.spread;
         let held_until = all_started_at + LONGEST_HOLD;
         // A caller in a hurry cannot make sweeps come much faster than the fleet takes them.

@@ -9,8 +9,6 @@ use std::{
     time::Duration,
 };
 
-use tallyproof_registry::StoreId;
-
 use super::flow::Flow;
 use crate::{Time, tuning::TUNING};
 
@@ -25,7 +23,6 @@ pub struct Flows {
 pub struct Standing {
     /// When it may change with no news.
     until: Time,
-    pub store: StoreId,
     /// The hosts that should be running, if it lacks its bulk. A far part has none until it is overdue.
     pub pending: u16,
     pub resting: u16,
@@ -67,7 +64,6 @@ impl Standing {
         Self {
             until,
             has_a_full_link,
-            store: outlook.store,
             pending: if is_pending { flow.expected.len() as u16 } else { 0 },
             resting: flow.resting.len() as u16,
             is_testifying: testimony.orders.tries > 0,
@@ -135,6 +131,8 @@ impl IndexMut<usize> for Flows {
 
 #[cfg(test)]
 mod tests {
+    use tallyproof_registry::StoreId;
+
     use super::{super::flow::Outlook, *};
     use crate::wire::Seats;
 

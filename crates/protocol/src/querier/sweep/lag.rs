@@ -70,6 +70,11 @@ impl Lag {
         self.receipts.beyond(self.receipts.0.iter().sum::<usize>() / 2)
     }
 
+    /// How late its typical receipt or its typical witness was, whichever is more.
+    pub fn of_fleet(&self) -> Duration {
+        self.of_most().max(self.witnesses.beyond(self.witnesses.0.iter().sum::<usize>() / 2))
+    }
+
     /// How late the witnesses were without which answers would not be verified.
     pub fn of_witnesses(&self) -> Duration {
         self.witnesses.beyond((self.witnesses.0.iter().sum::<usize>() / 10).max(TUNING.few_hosts))

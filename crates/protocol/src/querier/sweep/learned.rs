@@ -14,20 +14,13 @@ use crate::{
     wire::PartId,
 };
 
-/// A sweep of more queries, or with several pages, is late at any pace, and so teaches none.
-const PACED_QUERIES: usize = 32;
-
 impl OpenSweep {
     pub fn account(&self, fleet: &FleetState) -> Account<'_> {
         Account {
             receipts: &self.receipts,
             started_at: self.started_at,
-            size: self.size(),
             is_silent: self.is_silent(),
             is_stuck: self.is_crowded(fleet) && self.lacks_most(),
-            queue: self
-                .queue()
-                .filter(|_| self.signed.pages_needed() <= 1 && self.queries.len() <= PACED_QUERIES),
             better_primaries: self.better_primaries().collect(),
             lost_parts: self.lost_parts().collect(),
         }

@@ -5,61 +5,57 @@ use std::time::Duration;
 use super::{Flow, OpenQuery, OpenSweep, quantile};
 use crate::{
     Time,
-    querier::{
-        fleet_state::FleetState,
-        overload::{Extent, Stage},
-    },
+    querier::{fleet_state::FleetState, overload::Stage, pace::MODEST_WIDTH},
     tuning::TUNING,
 };
 
-/// So few stores hold up no question about others, unless they have most of the hosts.
-const FEW_STORES: usize = 4;
-
-/// Who still has so much of a sweep to do that its answers could not be verified without that.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Busy {
-    Nobody,
-    FewStores,
-    Fleet,
-}
+/// A store that has been asked for this many witnesses in one sweep may be late for no other reason.
+const MANY_WITNESSES: usize = 128;
 
 impl OpenSweep {
     /// Call it after each tick and its answers.
     pub fn weigh_load(&mut self, now: Time, fleet: &mut FleetState) {
+        let (survey, age) = (&self.survey, self.awake_for(now));
+        let lacks_witnesses = survey.lacks_many_witnesses(fleet.limits.is_narrowed());
+        if self.half_after.is_none() && self.heard > 0 && !self.lacks_most() {
+            self.half_after = Some(age);
+            if !self.is_cut_short && self.takeovers() == 0 {
+                fleet.limits.measure(self.size(), age.saturating_sub(self.median_trip));
+            }
+        }
         self.is_on_time = self.has_the_bulk()
             && !fleet.overload.was_lately(Stage::Crowded, now)
             && self.lag.of_most() <= TUNING.short_patience
-            && !self.survey.lacks_many_witnesses(fleet.limits.is_narrowed());
-        let busy = self.who_is_busy(now, fleet);
-        let was = std::mem::replace(&mut self.busy, busy);
-        if was == Busy::Fleet && busy < was {
-            fleet.limits.busy_for = self.awake_for(now).saturating_sub(self.spread);
+            && !lacks_witnesses;
+        let may_come = !self.awaited.is_empty() || self.is_catching_up(now);
+        let is_pending =
+            may_come && (survey.pending > self.tolerated || survey.lacks_many_receipts());
+        // An even queue is worked off in twice the time of its first half.
+        let is_over_for_most = self.half_after.is_some_and(|it| age >= it * 5 / 2);
+        let is_busy = now < self.started_at + self.spread + self.median_trip
+            || (is_pending && !is_over_for_most)
+            || (survey.is_stalled && now - self.started_at < TUNING.long_patience)
+            || (lacks_witnesses && !self.is_answered());
+        let has_laggards = (is_pending && is_over_for_most)
+            || (survey.has_a_full_link && self.company > 1 && self.has_the_bulk());
+        if self.is_busy && !is_busy {
+            fleet.limits.busy_for = age.saturating_sub(self.spread);
         }
-        if busy == Busy::Nobody
-            && busy < was
-            && self.survey.pending + self.survey.resting <= self.tolerated
+        let was_at_work = self.is_busy || self.has_laggards;
+        if was_at_work
+            && !is_busy
+            && !is_pending
+            && survey.pending + survey.resting <= self.tolerated
             && !self.is_lagging()
         {
             fleet.overload.note_kept_up(self.started_at);
         }
+        (self.is_busy, self.has_laggards) = (is_busy, has_laggards);
     }
 
-    fn who_is_busy(&self, now: Time, fleet: &FleetState) -> Busy {
-        let survey = &self.survey;
-        let may_come = !self.awaited.is_empty() || self.is_catching_up(now);
-        let is_pending = survey.pending > self.tolerated && may_come;
-        if now < self.started_at + self.spread + self.median_trip
-            || (is_pending && (survey.pending_stores > FEW_STORES || self.lacks_most()))
-            || (survey.lacks_many_receipts() && may_come)
-            || (survey.is_stalled && now - self.started_at < TUNING.long_patience)
-            || (survey.lacks_many_witnesses(fleet.limits.is_narrowed()) && !self.is_answered())
-        {
-            Busy::Fleet
-        } else if is_pending {
-            Busy::FewStores
-        } else {
-            Busy::Nobody
-        }
+    /// Whether most of the fleet is late. What only some stores are is their own trouble, and never overload.
+    fn is_fleet_late(&self) -> bool {
+        self.lacks_most() || self.lag.of_fleet() >= TUNING.wary_patience
     }
 
     /// The queue that its later flows met. Loss delays many flows too, but never nearly all of them, nor the
@@ -85,11 +81,6 @@ impl OpenSweep {
         };
         let growth = within(later, 0.75 - chance(later))?.saturating_sub(at_first);
         Some(within(later, 0.25)?.max(growth)).filter(|_| self.heard > 0 && !self.is_cut_short)
-    }
-
-    /// Whether the fleet has done most of it, and the load has left some store far behind.
-    pub fn has_a_full_link(&self) -> bool {
-        self.survey.has_a_full_link && self.company > 1 && self.has_the_bulk()
     }
 
     /// Whether nine hosts in ten have been heard, so that little work is left.
@@ -146,14 +137,6 @@ impl OpenSweep {
         if is_hidden {
             fleet.limits.widen();
         }
-        if is_merely_late {
-            fleet.overload.extent = match self.late_stores(now, fleet) {
-                _ if self.lacks_most() => Extent::Fleet,
-                ..=FEW_STORES => Extent::FewStores,
-                late if late * 5 < self.receipts.topology.stores().count() => Extent::SomeStores,
-                _ => Extent::Fleet,
-            };
-        }
         // A query that has spent much of its time in the queue does not show that the fleet is too slow.
         let request = &self.queries[index].request;
         let was_rushed = request.deadline - self.started_at < 3 * TUNING.lag
@@ -162,7 +145,8 @@ impl OpenSweep {
         self.report_lag(now, fleet);
         let query = &self.queries[index];
         let is_excused = !is_hidden
-            && ((is_merely_late && self.is_crowded(fleet)) || self.started_too_late(now, query));
+            && ((is_merely_late && (self.is_crowded(fleet) || self.has_filled_links(query)))
+                || self.started_too_late(now, query));
         if self.is_answered() && !self.is_spoiled {
             let is_calm = !fleet.overload.was_lately(Stage::Overloaded, now);
             fleet.limits.follow_witnesses(now, self.size(), self.lag.of_witnesses(), is_calm);
@@ -214,10 +198,24 @@ impl OpenSweep {
             .count()
     }
 
+    /// Whether the hosts have been heard, and most of the witnesses that a query lacks are behind other queries'.
+    fn has_filled_links(&self, query: &OpenQuery) -> bool {
+        let (topology, unsigned) = (&self.receipts.topology, query.unsigned());
+        let is_full = |part: usize| {
+            let store = self.flows[topology.parts_beside(part)].iter();
+            store.map(|it| it.testimony.requested).sum::<usize>() >= MANY_WITNESSES
+        };
+        let parts = unsigned.iter().filter_map(|&it| Some(topology.place(it)?.part as usize));
+        self.company > MODEST_WIDTH
+            && !self.lacks_many()
+            && parts.filter(|&it| is_full(it)).count() * 2 > unsigned.len()
+    }
+
     /// Whether a query spent the time in the queue that its late replies would have needed.
     fn started_too_late(&self, now: Time, query: &OpenQuery) -> bool {
         self.started_at - query.request.asked_at > TUNING.short_patience
             && !self.is_complete(now, query)
+            && self.is_fleet_late()
             && !self.lacks_resting_hosts()
             && !self.is_cut_short
     }
@@ -236,14 +234,18 @@ impl OpenSweep {
         // Only replies that came show a lag. Those that an answer lacked, behind late ones, are later still.
         let is_lagging = lag >= TUNING.lag || (self.was_too_late && self.is_catching_up(now));
         // A query that has the fleet to itself is no load that could be shed.
-        let stage = match (is_lagging && self.company > 1, self.was_too_late) {
-            _ if lag < TUNING.wary_patience || self.lacks_resting_hosts() || self.is_cut_short => {
-                return;
-            }
-            (false, _) => Stage::Late,
-            (true, false) => Stage::Crowded,
-            (true, true) => Stage::Overloaded,
-        };
+        let stage =
+            match (is_lagging && self.company > 1 && self.is_fleet_late(), self.was_too_late) {
+                _ if lag < TUNING.wary_patience
+                    || self.lacks_resting_hosts()
+                    || self.is_cut_short =>
+                {
+                    return;
+                }
+                (false, _) => Stage::Late,
+                (true, false) => Stage::Crowded,
+                (true, true) => Stage::Overloaded,
+            };
         fleet.overload.note(now, self.started_at, stage, lag);
         let is_too_wide = is_stuck || self.lag.of_witnesses() >= TUNING.lag;
         if stage == Stage::Overloaded && is_too_wide && self.is_crowded(fleet) {

@@ -66,9 +66,7 @@ use self::{
     texts::Texts,
     timeline::Milestones,
 };
-pub use self::{
-    intake::admit, load::Busy, obstacle::find_obstacle, query::OpenQuery, resuming::Tried,
-};
+pub use self::{intake::admit, obstacle::find_obstacle, query::OpenQuery, resuming::Tried};
 use super::{
     Topology,
     fleet_state::FleetState,
@@ -163,7 +161,12 @@ pub struct OpenSweep {
     is_spoiled: bool,
     /// Whether late replies alone were the cause.
     was_too_late: bool,
-    pub busy: Busy,
+    /// How long it took to hear half of the hosts.
+    half_after: Option<Duration>,
+    /// Whether most of the fleet still has work to do for it.
+    pub is_busy: bool,
+    /// Whether the rest is long done, and some stores are still at work.
+    pub has_laggards: bool,
     /// Whether the fleet keeps up with it, and has so little left to do that the next may start.
     pub is_on_time: bool,
     /// Whether its queries were told to answer at once, or the querier was frozen. Neither is the fleet's doing.
@@ -291,7 +294,9 @@ impl OpenSweep {
             company: 0,
             is_spoiled: false,
             was_too_late: false,
-            busy: Busy::Fleet,
+            half_after: None,
+            is_busy: true,
+            has_laggards: false,
             is_on_time: false,
             is_cut_short: false,
             freezes: Freezes::default(),

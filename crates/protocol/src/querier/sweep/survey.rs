@@ -20,8 +20,6 @@ pub struct Survey {
     parts: usize,
     /// The hosts that should be running, in parts that lack their bulk. A far part counts once it is overdue.
     pub pending: usize,
-    /// How many stores they are in.
-    pub pending_stores: usize,
     /// The hosts that missed the latest sweeps too, and show no sign of being back.
     pub resting: usize,
     /// The parts that are overdue and lack something, and those of them that have brought nothing.
@@ -43,13 +41,9 @@ pub struct Survey {
 impl Survey {
     pub fn new(now: Time, flows: &mut Flows, sweep: u32) -> Self {
         let mut survey = Self { parts: flows.len(), ..Self::default() };
-        let mut store = None;
         let (mut due, mut scouts, mut silent_scouts) = (0, 0, 0);
         for (part, flow) in flows.standings(now).enumerate() {
-            if flow.pending > 0 {
-                survey.pending_stores += usize::from(store.replace(flow.store) != Some(flow.store));
-                survey.pending += usize::from(flow.pending);
-            }
+            survey.pending += usize::from(flow.pending);
             survey.has_a_full_link |= flow.has_a_full_link;
             survey.resting += usize::from(flow.resting);
             survey.testifying += usize::from(flow.is_testifying);

@@ -12,6 +12,8 @@ pub struct Testimony {
     pub owed: BTreeMap<u8, QueryMask>,
     /// The keys of `owed`, which every review reads.
     seats: Seats,
+    /// How many have been requested in all.
+    pub requested: usize,
     /// Since when it has owed any.
     pub owing_since: Time,
     /// Whether some of them are in no order yet, and since when.
@@ -44,6 +46,7 @@ impl Testimony {
         }
         self.owed.entry(seat).or_default().insert(query as u8);
         self.seats.insert(seat);
+        self.requested += 1;
         (self.requested_at, self.has_new) = (now, true);
     }
 
