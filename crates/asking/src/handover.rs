@@ -163,7 +163,11 @@ impl Strain {
         if self.busy_until <= now || self.at_ease.top_relays == 0 {
             self.at_ease = reach;
         }
-        if reach.is_congested { self.at_ease } else { reach }
+        // A few pongs that it has missed are no reason to move its load to another.
+        let has_most = reach.top_relays * 2 > self.at_ease.top_relays;
+        let top_relays =
+            if has_most { self.at_ease.top_relays.max(reach.top_relays) } else { reach.top_relays };
+        if reach.is_congested { self.at_ease } else { Reach { top_relays, ..reach } }
     }
 }
 
@@ -186,5 +190,7 @@ mod tests {
         };
         assert_eq!([gauged(90, congested), gauged(10, congested)], [sound, congested]);
         assert_eq!(gauged(90, Reach::default()), Reach::default());
+        let short = Reach { top_relays: 5, ..sound };
+        assert_eq!([gauged(90, short), gauged(10, short)], [sound, short]);
     }
 }

@@ -297,12 +297,15 @@ impl FleetState {
     }
 
     /// Learns from a sweep that has stopped waiting for its relays.
-    pub fn account(&mut self, sweep: Account<'_>) {
+    pub fn account(&mut self, now: Time, sweep: Account<'_>) {
         let (receipts, topology) = (sweep.receipts, &sweep.receipts.topology);
         let sweeps = if self.is_out_of_touch(sweep.started_at) { 0 } else { self.sweeps };
         self.sweeps = sweeps.saturating_add(1);
         self.swept_at = self.swept_at.max(Some(sweep.started_at));
         self.was_dark = sweep.is_silent;
+        if let Some(queue) = sweep.queue {
+            self.limits.follow_queue(now, sweep.size, queue);
+        }
         for (part, relay) in sweep.better_primaries {
             self.parts.entry(part).or_default().primary = Some(relay);
         }

@@ -444,7 +444,7 @@ impl Querier {
             self.fleet.trouble.note(now);
         }
         if sweep.awaited().is_empty() && !std::mem::replace(&mut sweep.is_accounted, true) {
-            self.fleet.account(sweep.account(&self.fleet));
+            self.fleet.account(now, sweep.account(&self.fleet));
         }
         if !sweep.awaits_hosts(now) && !std::mem::replace(&mut sweep.has_called_roll, true) {
             self.fleet.call_roll(sweep.roll());
@@ -526,7 +526,11 @@ impl Querier {
             && !matches!(collected.obstacle, Some(Obstacle::TopRelaysDown | Obstacle::RelaysDown));
         if is_spoiled && !is_refused {
             self.fleet.trouble.note(now);
-            self.count_poor_answer(now, sweep);
+            // Another querier would meet the same late stores, and bring them the same load.
+            let query = &sweep.queries[index];
+            if sweep.company == 1 || !sweep.lacks_only_late_replies(now, query, &self.fleet) {
+                self.count_poor_answer(now, sweep);
+            }
         } else if !is_spoiled && not_awaited == 0 {
             self.count_sound_answer();
         }

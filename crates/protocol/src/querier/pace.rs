@@ -37,7 +37,7 @@ pub const MODEST_WIDTH: usize = 16;
 /// The other queriers copy the sweeper's, so that the next sweeper is as careful as the last.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Pace {
-    /// The work that the fleet takes in a second, in hosts of a sweep with one query.
+    /// How fast a sweep may start its flows without overrunning a link that they share.
     pub hosts_per_s: f64,
     /// The most queries in a sweep.
     pub width: f64,
@@ -46,7 +46,8 @@ pub struct Pace {
 }
 
 pub struct Limits {
-    /// By the last two sweeps, the latest first. The better counts, so one stall moves nothing.
+    hosts_per_s: Limit,
+    /// The work that the last two sweeps did in a second. The better counts, so one stall moves nothing.
     rates: [f64; 2],
     width: Limit,
     pub window: Window,
@@ -63,9 +64,10 @@ pub struct Size {
 
 impl Default for Limits {
     fn default() -> Self {
-        let most = WIDEST as f64;
+        let (rate, most) = (TUNING.hosts_per_s, WIDEST as f64);
         Self {
-            rates: [TUNING.hosts_per_s; 2],
+            hosts_per_s: Limit::new(rate, rate / 60.0..=rate * 5.0),
+            rates: [rate; 2],
             width: Limit::new(most, 1.0..=most),
             window: Window::default(),
             busy_for: TUNING.initial_rtt,
@@ -75,17 +77,21 @@ impl Default for Limits {
 
 impl Limits {
     pub fn pace(&self) -> Pace {
-        Pace { hosts_per_s: self.rate(), width: self.width.get(), busy_for: self.busy_for }
+        Pace {
+            hosts_per_s: self.hosts_per_s.get(),
+            width: self.width.get(),
+            busy_for: self.busy_for,
+        }
     }
 
     pub fn set_pace(&mut self, pace: Pace) {
-        self.rates = [pace.hosts_per_s; 2];
+        self.hosts_per_s.set(pace.hosts_per_s);
         self.width.set(pace.width);
         self.busy_for = pace.busy_for;
     }
 
     fn rate(&self) -> f64 {
-        self.rates[0].max(self.rates[1]).max(TUNING.hosts_per_s / 60.0)
+        self.rates[0].max(self.rates[1])
     }
 
     /// How long after its round trip a sweep has heard half of the hosts.
@@ -108,8 +114,8 @@ impl Limits {
 
     /// The time over which to start the flows of this many hosts.
     pub fn spread(&self, hosts: usize, queries: usize) -> Duration {
-        Duration::from_secs_f64(work(hosts, queries, VERDICTS_COST) / self.rate())
-            .min(LONGEST_SPREAD)
+        let rate = self.rate().min(self.hosts_per_s.get());
+        Duration::from_secs_f64(work(hosts, queries, VERDICTS_COST) / rate).min(LONGEST_SPREAD)
     }
 
     /// Whether a sweep has a lone query, or its others add less work than one would in a large fleet.
@@ -129,6 +135,16 @@ impl Limits {
     /// Whether the fleet has lately had too many queries.
     pub fn is_narrowed(&self) -> bool {
         self.width() < MODEST_WIDTH
+    }
+
+    /// Learns from a sweep that had the fleet to itself, and whose last flows met this `queue`. A short one is
+    /// allowed, so that the pace keeps trying to rise. It rises gently, since a queue that overflows gives no warning.
+    pub fn follow_queue(&mut self, now: Time, size: Size, queue: Duration) {
+        let target = TUNING.shortest_pause + self.spread(size.hosts, size.queries) / 10;
+        let (pace, queue) = (&mut self.hosts_per_s, queue.max(target * 4 / 5));
+        pace.follow(now, size.started_at, pace.get(), queue, target);
+        // Any lower pace would only take longer to undo.
+        pace.set(pace.get().max(size.hosts as f64 / LONGEST_SPREAD.as_secs_f64()));
     }
 
     /// Learns from a sweep whose witnesses were this late. Late receipts do not narrow a sweep, since each

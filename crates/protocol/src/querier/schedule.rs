@@ -207,8 +207,12 @@ impl Querier {
         let own = self.sweeps.iter().filter(|it| it.takeovers() == 0);
         let behind = own.map(|it| serial.number - it.signed.sweep.serial.number);
         let behind = behind.max().unwrap_or(0).try_into().unwrap_or(u8::MAX);
-        let sweep =
+        let mut sweep =
             OpenSweep::new(now, (serial, behind, requests), topology, &self.fleet, &mut self.rng);
+        sweep.is_lone = self.fleet.limits.is_light(self.topology.hosts.len(), sweep.queries.len())
+            && sweep.signed.pages_needed() <= 1
+            && !self.sweeps.iter().any(|it| it.is_busy)
+            && !self.fleet.overload.was_lately(Stage::Crowded, now);
         self.sweeps.push(sweep);
         self.started_at = now;
         let open = Vec::from_iter(self.sweeps.iter_mut().filter(|it| !it.is_answered()));

@@ -66,8 +66,6 @@ fn a_machine_with_six_stores_that_stalls_for_two_seconds_costs_no_answer() {
 }
 
 #[test]
-// Known bug (degraded): journal/local-trouble.md
-#[should_panic(expected = "the stall cost answers")]
 fn a_stall_of_three_seconds_costs_no_question_that_is_asked_once_it_is_over() {
     for seed in 1..=6 {
         let letters = ask_through_a_stall(30, 10, 3000, seed);
@@ -80,4 +78,26 @@ fn a_large_store_that_stalls_for_two_seconds_costs_no_answer() {
     on_most_seeds((3, 3), 1, |seed| {
         assert_eq!(ask_through_a_stall(20, 20, 2000, seed), "v".repeat(60));
     });
+}
+
+/// So many of its sixty stores reply 3.2 s late, for as long as questions are asked.
+fn ask_beside_slow_stores(slow: usize, every_ms: u64, seed: u64) -> String {
+    let mut world = World::with_stores(1200, 60, 24, 3, seed);
+    (0..1200).for_each(|n| world.plug(n, (n % 60) as u32));
+    world.wait(3);
+    world.warm_up();
+    let first = world.agent_port(0);
+    world.queue = Box::new(move |sent| {
+        let host = sent.from.checked_sub(first).filter(|_| sent.to() < first);
+        Some(ms(if host.is_some_and(|n| n % 60 >= 60 - slow) { 3200 } else { 0 }))
+    });
+    ask_steadily(&mut world, 50, every_ms)
+}
+
+#[test]
+fn stores_that_stay_slow_have_no_question_refused() {
+    for (slow, every_ms) in [(1, 1200), (2, 1200), (2, 100), (13, 1200), (13, 200)] {
+        let letters = ask_beside_slow_stores(slow, every_ms, 1);
+        assert!(!letters.contains('r'), "{slow} stores, every {every_ms} ms: {letters}");
+    }
 }

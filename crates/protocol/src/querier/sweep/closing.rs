@@ -141,7 +141,8 @@ impl OpenSweep {
             Some(WaitedFor::MissingHosts)
         } else {
             let has_time = is_catching_up || now < query.last_moment;
-            (has_time && query.lacks_many_witnesses()).then_some(WaitedFor::Witnesses)
+            let is_queued = query.is_short_of_witnesses() && self.has_filled_links(query);
+            (has_time && query.lacks_many_witnesses() || is_queued).then_some(WaitedFor::Witnesses)
         }
     }
 

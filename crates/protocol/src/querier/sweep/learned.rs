@@ -19,8 +19,10 @@ impl OpenSweep {
         Account {
             receipts: &self.receipts,
             started_at: self.started_at,
+            size: self.size(),
             is_silent: self.is_silent(),
             is_stuck: self.is_crowded(fleet) && self.lacks_most(),
+            queue: self.queue().filter(|_| self.is_lone),
             better_primaries: self.better_primaries().collect(),
             lost_parts: self.lost_parts().collect(),
         }

@@ -54,8 +54,10 @@ impl OpenSweep {
     }
 
     /// Whether most of the fleet is late. What only some stores are is their own trouble, and never overload.
-    fn is_fleet_late(&self) -> bool {
-        self.lacks_most() || self.lag.of_fleet() >= TUNING.wary_patience
+    pub(super) fn is_fleet_late(&self) -> bool {
+        self.lacks_most()
+            || self.lag.of_fleet() >= TUNING.wary_patience
+            || self.survey.lacks_many_witnesses(false)
     }
 
     /// The queue that its later flows met. Loss delays many flows too, but never nearly all of them, nor the
@@ -169,7 +171,12 @@ impl OpenSweep {
 
     /// Whether the query would be verified but for stores that have lately sent late replies. Otherwise relays
     /// could delay some stores, and so have the answers refused that would show them hiding others.
-    fn lacks_only_late_replies(&self, now: Time, query: &OpenQuery, fleet: &FleetState) -> bool {
+    pub fn lacks_only_late_replies(
+        &self,
+        now: Time,
+        query: &OpenQuery,
+        fleet: &FleetState,
+    ) -> bool {
         let topology = &self.receipts.topology;
         let is_late = |part: usize| now < fleet.learned(topology.parts[part].id).late_until;
         let is_prompt = |&part: &usize| !topology.parts_beside(part).any(is_late);
@@ -199,7 +206,7 @@ impl OpenSweep {
     }
 
     /// Whether the hosts have been heard, and most of the witnesses that a query lacks are behind other queries'.
-    fn has_filled_links(&self, query: &OpenQuery) -> bool {
+    pub(super) fn has_filled_links(&self, query: &OpenQuery) -> bool {
         let (topology, unsigned) = (&self.receipts.topology, query.unsigned());
         let is_full = |part: usize| {
             let store = self.flows[topology.parts_beside(part)].iter();
@@ -208,7 +215,8 @@ impl OpenSweep {
         let parts = unsigned.iter().filter_map(|&it| Some(topology.place(it)?.part as usize));
         self.company > MODEST_WIDTH
             && !self.lacks_many()
-            && parts.filter(|&it| is_full(it)).count() * 2 > unsigned.len()
+            && (self.survey.lacks_many_witnesses(false)
+                || parts.filter(|&it| is_full(it)).count() * 2 > unsigned.len())
     }
 
     /// Whether a query spent the time in the queue that its late replies would have needed.

@@ -161,6 +161,8 @@ pub struct OpenSweep {
     is_spoiled: bool,
     /// Whether late replies alone were the cause.
     was_too_late: bool,
+    /// Whether it is little work, and began with no other in its way.
+    pub is_lone: bool,
     /// How long it took to hear half of the hosts.
     half_after: Option<Duration>,
     /// Whether most of the fleet still has work to do for it.
@@ -294,6 +296,7 @@ impl OpenSweep {
             company: 0,
             is_spoiled: false,
             was_too_late: false,
+            is_lone: false,
             half_after: None,
             is_busy: true,
             has_laggards: false,

@@ -38,7 +38,7 @@ pub fn find_obstacle(sweep: &OpenSweep, scope: &Scope, fleet: &FleetState) -> Op
             Obstacle::TopRelaysDown,
         ),
         (explains(below_any), Obstacle::RelaysDown),
-        (explains(late) && sweep.is_lagging(), Obstacle::Overload),
+        (explains(late) && sweep.is_lagging() && sweep.is_fleet_late(), Obstacle::Overload),
     ];
     found.into_iter().find(|it| it.0).map(|it| it.1)
 }

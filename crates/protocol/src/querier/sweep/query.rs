@@ -206,9 +206,14 @@ impl OpenQuery {
         lacking.len() <= self.stragglers() || lacking.all(is_given_up)
     }
 
-    /// Whether an answer would be `suspect` for lack of several witnesses.
+    /// Whether an answer would be `suspect` for lack of witnesses.
+    pub fn is_short_of_witnesses(&self) -> bool {
+        self.of_matches.unsigned().len() > self.sketch.iter().len() / 10
+    }
+
+    /// The same for lack of several.
     pub fn lacks_many_witnesses(&self) -> bool {
-        self.of_matches.unsigned().len() > (self.sketch.iter().len() / 10).max(2)
+        self.is_short_of_witnesses() && self.of_matches.unsigned().len() > 2
     }
 
     /// How many hosts of its samples have yet to sign.
