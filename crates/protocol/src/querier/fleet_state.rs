@@ -16,7 +16,7 @@ use smallvec::SmallVec;
 use tallyproof_registry::{AgentId, Registry, RelayId, StoreId};
 use tallyproof_sketch::Proof;
 
-use self::lately::Lately;
+use self::lately::{Lately, ON_TRIAL_FOR};
 pub use self::{
     account::{Account, Roll},
     lessons::Lessons,
@@ -151,11 +151,13 @@ impl Default for Learned {
 impl Learned {
     /// Takes hosts whose receipts were overdue. Being prompt does not clear that, or a relay could
     /// let them through for every sweep but the one that matters.
-    pub fn note_slow(&mut self, now: Time, seats: Seats, is_very_late: bool) {
+    /// Our own load makes thousands late, so it marks a host only for as long as it lasts.
+    pub fn note_slow(&mut self, now: Time, seats: Seats, is_very_late: bool, is_loaded: bool) {
+        let until = now + if is_loaded { ON_TRIAL_FOR } else { SLOW_FOR };
         if !seats.is_empty() {
-            self.slow.add(now, seats, now + SLOW_FOR);
+            self.slow.add(now, seats, until);
             if is_very_late {
-                self.very_slow.add(now, seats, now + SLOW_FOR);
+                self.very_slow.add(now, seats, until);
             }
         }
     }
@@ -213,8 +215,8 @@ impl FleetState {
         learned
     }
 
-    pub fn note_slow(&mut self, now: Time, part: PartId, seats: Seats, is_very_late: bool) {
-        self.parts.entry(part).or_default().note_slow(now, seats, is_very_late);
+    pub fn learn(&mut self, part: PartId) -> &mut Learned {
+        self.parts.entry(part).or_default()
     }
 
     pub fn note_late(&mut self, now: Time, part: PartId) {

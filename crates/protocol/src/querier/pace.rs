@@ -14,9 +14,6 @@ const LONGEST_SPREAD: Duration = Duration::from_millis(900);
 /// A further query costs mostly its witnesses, which are about as much work as this many hosts.
 const QUERY_COST: usize = 16_000;
 
-/// The part of that which comes with the receipts. The window paces the rest.
-const VERDICTS_COST: usize = QUERY_COST / 4;
-
 /// No load narrows a sweep below one query for every so many hosts. Those cost about twice what the sweep
 /// itself does, so fewer would only waste more of the fleet's time.
 const HOSTS_PER_QUERY: usize = 6000;
@@ -30,6 +27,9 @@ const WIDEST: usize = Form::Paged.max_queries();
 
 /// A sweep of much less work than this takes mostly its round trip, and so says little of the rate.
 const TELLING_WORK: f64 = 150_000.0;
+
+/// Light sweeps hide much of their work in their round trip, so they can show a rate that no wide one has.
+const FASTEST: f64 = 2e6;
 
 /// So few queries are not taken for the cause of any lateness until an answer is spoiled.
 pub const MODEST_WIDTH: usize = 16;
@@ -91,12 +91,12 @@ impl Limits {
     }
 
     fn rate(&self) -> f64 {
-        self.rates[0].max(self.rates[1])
+        self.rates[0].max(self.rates[1]).min(FASTEST)
     }
 
     /// How long after its round trip a sweep has heard half of the hosts.
     pub fn half_time(&self, hosts: usize, queries: usize) -> Duration {
-        Duration::from_secs_f64(work(hosts, queries, QUERY_COST) / self.rate())
+        Duration::from_secs_f64(work(hosts, queries) / self.rate())
     }
 
     /// The most queries whose [`Self::half_time`] is within this.
@@ -107,7 +107,7 @@ impl Limits {
 
     /// Takes the [`Self::half_time`] that a sweep has shown.
     pub fn measure(&mut self, size: Size, half_time: Duration) {
-        let work = work(size.hosts, size.queries, QUERY_COST) + TELLING_WORK;
+        let work = work(size.hosts, size.queries) + TELLING_WORK;
         let seconds = half_time.as_secs_f64() + TELLING_WORK / TUNING.hosts_per_s;
         self.rates = [work / seconds, self.rates[0]];
     }
@@ -115,7 +115,7 @@ impl Limits {
     /// The time over which to start the flows of this many hosts.
     pub fn spread(&self, hosts: usize, queries: usize) -> Duration {
         let rate = self.rate().min(self.hosts_per_s.get());
-        Duration::from_secs_f64(work(hosts, queries, VERDICTS_COST) / rate).min(LONGEST_SPREAD)
+        Duration::from_secs_f64(work(hosts, queries) / rate).min(LONGEST_SPREAD)
     }
 
     /// Whether a sweep has a lone query, or its others add less work than one would in a large fleet.
@@ -179,8 +179,8 @@ impl Limits {
 }
 
 /// In hosts of a sweep with one query.
-fn work(hosts: usize, queries: usize, query_cost: usize) -> f64 {
-    (hosts + queries.saturating_sub(1) * hosts.min(query_cost)) as f64
+fn work(hosts: usize, queries: usize) -> f64 {
+    (hosts + queries.saturating_sub(1) * hosts.min(QUERY_COST)) as f64
 }
 
 fn least_width(hosts: usize) -> usize {

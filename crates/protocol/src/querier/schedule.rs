@@ -22,11 +22,11 @@ use crate::{Time, tuning::TUNING, wire::Prompt};
 /// that no host matches.
 const IDLE_QUESTION: &str = "false";
 
+/// What a sweep needs beyond its half time: a round trip, its far stores and its witnesses.
+const TAIL: Duration = Duration::from_millis(2200);
+
 /// A sweep that has less time than this would look like an attack when that ran out.
 pub const LEAST_TIME: Duration = TUNING.lag.saturating_add(TUNING.long_patience);
-
-/// What a sweep needs beyond its half time: a round trip, its far stores and its witnesses.
-const TAIL: Duration = Duration::from_millis(1900);
 
 /// The time that the service gives a question, unless its caller is in a hurry.
 const FULL_TIME: Duration = Duration::from_secs(4);
@@ -106,7 +106,8 @@ impl Querier {
             free_at.fold(now.max(self.fleet.overload.until(Stage::Overloaded)), Time::max);
         let mut deadline = self.queue.first_asked_at().unwrap_or(now) + FULL_TIME;
         let (mut sweeps, mut queries) = (0, 0);
-        while queries == sweeps * full && (sweeps == 0 || start + LEAST_TIME < deadline) {
+        let is_owed_one = |sweeps| sweeps == 0 && self.has_no_caller();
+        while queries == sweeps * full && (start + LEAST_TIME < deadline || is_owed_one(sweeps)) {
             let spare = (deadline - start).saturating_sub(TAIL);
             let width = self.fleet.limits.width_within(hosts, spare).max(MODEST_WIDTH).min(full);
             (sweeps, queries) = (sweeps + 1, queries + width);
@@ -147,7 +148,8 @@ impl Querier {
         let Some(last) = busy.next_back() else {
             return Some(wanted.max(overload.until(Stage::Overloaded).min(tried_at)));
         };
-        let is_crowded = load > MODEST_WIDTH && last.wake_at() < overload.until(Stage::Crowded);
+        let is_crowded = load > MODEST_WIDTH
+            && (last.lacks_most() || last.wake_at() < overload.until(Stage::Crowded));
         // It is better to refuse the oldest questions than to spoil both sweeps.
         let is_behind = load > 2 && (last.is_backlogged() || limits.is_narrowed());
         if is_crowded || is_behind || overload.was_lately(Stage::Overloaded, last.wake_at()) {
@@ -157,8 +159,7 @@ impl Querier {
         let is_light =
             limits.is_light(self.topology.hosts.len(), last.queries.len().max(self.queue.len()));
         let is_quick = limits.busy_for < last.median_trip + TUNING.short_patience;
-        let is_quiet = busy.next().is_none()
-            && ((is_light && (is_quick || !last.lacks_most())) || last.is_on_time);
+        let is_quiet = busy.next().is_none() && is_light && (is_quick || !last.lacks_most());
         let all_started_at = last.started_at + last.spread;
         let held_until = all_started_at + LONGEST_HOLD;
         // A caller in a hurry cannot make sweeps come much faster than the fleet takes them.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::{Time, tuning::TUNING, wire::Seats};
 
 /// Long enough for two more sweeps of an idle fleet.
-const ON_TRIAL_FOR: Duration = Duration::from_secs(40);
+pub const ON_TRIAL_FOR: Duration = Duration::from_secs(40);
 
 /// Each host counts until a time of its own. Chance makes some host of a large part late every few
 /// minutes, so with one time for all of them, none would ever be forgotten.
@@ -36,6 +36,7 @@ impl Lately {
     /// Many hosts that are late at about the same time, and for the first time, have most likely met an
     /// outage or a queue. They count only until the next sweeps have shown whether they stay late.
     pub fn add(&mut self, now: Time, seats: Seats, until: Time) {
+        let seats = seats - self.at(until);
         let known = seats & self.at(now);
         self.0.iter_mut().for_each(|it| it.seats -= seats);
         self.0.push(Note { seats: known, until, first_at: None });

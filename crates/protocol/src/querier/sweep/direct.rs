@@ -24,7 +24,9 @@ use super::{
 };
 use crate::{
     Dated, Outbox, Time,
-    querier::{Topology, fleet_state::FleetState, paths::Paths, topology::Place},
+    querier::{
+        Topology, fleet_state::FleetState, pace::MODEST_WIDTH, paths::Paths, topology::Place,
+    },
     relay::{Budget, Context, Job, Part},
     tuning::TUNING,
     wire::{Aggregate, DIRECT, FromAgent, Method, Route, Seats, SignedSweep, Task, Turn, Work},
@@ -647,11 +649,13 @@ impl OpenSweep {
             if asked.tried_at().max(flow.late_at(TUNING.short_patience)) < came_at {
                 flow.allow_for_slow_witnesses(now, seats);
                 if !flow.is_covered(came_at, fleet.patience(now)) {
-                    fleet.note_slow(
+                    let (is_very_late, is_loaded) =
+                        (flow.is_very_late(came_at), self.company > MODEST_WIDTH);
+                    fleet.learn(topology.parts[part].id).note_slow(
                         now,
-                        topology.parts[part].id,
                         seats,
-                        flow.is_very_late(came_at),
+                        is_very_late,
+                        is_loaded,
                     );
                 }
             }

@@ -20,20 +20,19 @@ impl OpenSweep {
         if self.half_after.is_none() && self.heard > 0 && !self.lacks_most() {
             self.half_after = Some(age);
             if !self.is_cut_short && self.takeovers() == 0 {
-                fleet.limits.measure(self.size(), age.saturating_sub(self.median_trip));
+                let parts = self.receipts.topology.parts.iter();
+                let queue = quantile(parts.map(|it| fleet.learned(it.id).trips.queue()), 0.5);
+                let distance = self.median_trip.saturating_sub(queue.unwrap_or_default());
+                fleet.limits.measure(self.size(), age.saturating_sub(distance));
             }
         }
-        self.is_on_time = self.has_the_bulk()
-            && !fleet.overload.was_lately(Stage::Crowded, now)
-            && self.lag.of_most() <= TUNING.short_patience
-            && !lacks_witnesses;
         let may_come = !self.awaited.is_empty() || self.is_catching_up(now);
         let is_pending =
             may_come && (survey.pending > self.tolerated || survey.lacks_many_receipts());
         // An even queue is worked off in twice the time of its first half.
         let is_over_for_most = self.half_after.is_some_and(|it| age >= it * 5 / 2);
         let is_busy = now < self.started_at + self.spread + self.median_trip
-            || (is_pending && !is_over_for_most)
+            || (is_pending && !is_over_for_most && !self.has_the_bulk())
             || (survey.is_stalled && now - self.started_at < TUNING.long_patience)
             || (lacks_witnesses && !self.is_answered());
         let has_laggards = (is_pending && is_over_for_most)
@@ -55,7 +54,7 @@ impl OpenSweep {
 
     /// Whether most of the fleet is late. What only some stores are is their own trouble, and never overload.
     pub(super) fn is_fleet_late(&self) -> bool {
-        self.lacks_most()
+        self.half_after.is_none_or(|it| it >= TUNING.lag)
             || self.lag.of_fleet() >= TUNING.wary_patience
             || self.survey.lacks_many_witnesses(false)
     }

@@ -169,8 +169,6 @@ pub struct OpenSweep {
     pub is_busy: bool,
     /// Whether the rest is long done, and some stores are still at work.
     pub has_laggards: bool,
-    /// Whether the fleet keeps up with it, and has so little left to do that the next may start.
-    pub is_on_time: bool,
     /// Whether its queries were told to answer at once, or the querier was frozen. Neither is the fleet's doing.
     pub is_cut_short: bool,
     freezes: Freezes,
@@ -300,7 +298,6 @@ impl OpenSweep {
             half_after: None,
             is_busy: true,
             has_laggards: false,
-            is_on_time: false,
             is_cut_short: false,
             freezes: Freezes::default(),
             flows: Flows::new(flows),

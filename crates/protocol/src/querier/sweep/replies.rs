@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     Dated, Time,
-    querier::{Cores, fleet_state::FleetState},
+    querier::{Cores, fleet_state::FleetState, pace::MODEST_WIDTH},
     tuning::TUNING,
     wire::{Content, Packed, Reply, Seats},
 };
@@ -185,7 +185,7 @@ impl OpenSweep {
         learned.nearly_late -= seats;
         learned.nearly_late |= if is_nearly_late { seats } else { Seats::default() };
         if is_slow && !is_covered {
-            learned.note_slow(at, seats & flow.overdue, is_very_late);
+            learned.note_slow(at, seats & flow.overdue, is_very_late, self.company > MODEST_WIDTH);
         }
 
         if let Some(sample) = flow.sample.filter(|_| !had_most) {
