@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use crate::{Time, tuning::TUNING};
 
+/// Trouble is forgotten this long after its backlog should have gone.
+const REMEMBERED_FOR: Duration = Duration::from_secs(5);
+
 /// Each stage includes the ones before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Stage {
@@ -84,7 +87,7 @@ impl Overload {
 
     /// Whether it was at this stage so lately that lateness most likely means the same again.
     pub fn was_lately(&self, stage: Stage, now: Time) -> bool {
-        self.until[stage as usize].is_some_and(|at| now - at < TUNING.listen_for)
+        self.until[stage as usize].is_some_and(|at| now - at < REMEMBERED_FOR)
     }
 
     /// Whether the load explains what a sweep lacks that began at this time.

@@ -99,6 +99,12 @@ impl Limits {
         Duration::from_secs_f64(work(hosts, queries) / self.rate())
     }
 
+    /// How long a sweep keeps the next from starting. A small fleet's queries need as many witnesses as a large one's.
+    pub fn clear_time(&self, hosts: usize, queries: usize) -> Duration {
+        let trips = self.busy_for.min(TUNING.short_patience + TUNING.initial_rtt);
+        self.half_time(hosts.max(QUERY_COST), queries) + trips
+    }
+
     /// The most queries whose [`Self::half_time`] is within this.
     pub fn width_within(&self, hosts: usize, time: Duration) -> usize {
         let spare = time.as_secs_f64() * self.rate() - hosts as f64;

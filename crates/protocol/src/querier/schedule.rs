@@ -45,12 +45,6 @@ impl Querier {
         LEAST_TIME.max(self.fleet.limits.half_time(self.topology.hosts.len(), queries) + TAIL)
     }
 
-    /// How long a sweep of so many queries keeps the next from starting.
-    fn clear_time(&self, queries: usize) -> Duration {
-        let half_time = self.fleet.limits.half_time(self.topology.hosts.len(), queries);
-        half_time + self.fleet.limits.busy_for.min(TUNING.short_patience + TUNING.initial_rtt)
-    }
-
     /// How long the next sweep will keep the fleet busy.
     pub(super) fn sweep_time(&self) -> Duration {
         let queries = self.queue.len().min(self.capacity().queries);
@@ -100,8 +94,8 @@ impl Querier {
     /// Each takes all that wait, so a further one counts only behind one that is full.
     fn sweeps_in_time(&self, now: Time) -> (usize, usize) {
         let (hosts, full) = (self.topology.hosts.len(), self.capacity().queries);
-        let busy = self.sweeps.iter().filter(|it| it.is_busy);
-        let free_at = busy.map(|it| it.started_at + self.clear_time(it.queries.len()));
+        let (limits, busy) = (&self.fleet.limits, self.sweeps.iter().filter(|it| it.is_busy));
+        let free_at = busy.map(|it| it.started_at + limits.clear_time(hosts, it.queries.len()));
         let mut start =
             free_at.fold(now.max(self.fleet.overload.until(Stage::Overloaded)), Time::max);
         let mut deadline = self.queue.first_asked_at().unwrap_or(now) + FULL_TIME;
@@ -109,9 +103,9 @@ impl Querier {
         let is_owed_one = |sweeps| sweeps == 0 && self.has_no_caller();
         while queries == sweeps * full && (start + LEAST_TIME < deadline || is_owed_one(sweeps)) {
             let spare = (deadline - start).saturating_sub(TAIL);
-            let width = self.fleet.limits.width_within(hosts, spare).max(MODEST_WIDTH).min(full);
+            let width = limits.width_within(hosts, spare).max(MODEST_WIDTH).min(full);
             (sweeps, queries) = (sweeps + 1, queries + width);
-            (start, deadline) = (start + self.clear_time(width), now + FULL_TIME);
+            (start, deadline) = (start + limits.clear_time(hosts, width), now + FULL_TIME);
         }
         (sweeps, queries)
     }

@@ -30,13 +30,14 @@ impl OpenSweep {
         let is_pending =
             may_come && (survey.pending > self.tolerated || survey.lacks_many_receipts());
         // An even queue is worked off in twice the time of its first half.
-        let is_over_for_most = self.half_after.is_some_and(|it| age >= it * 5 / 2);
-        let is_busy = now < self.started_at + self.spread + self.median_trip
+        let is_over_for_most = self.half_after.is_some_and(|it| age >= it * 2);
+        let is_busy = (now < self.started_at + self.spread + self.median_trip
+            && !self.has_the_bulk())
             || (is_pending && !is_over_for_most && !self.has_the_bulk())
             || (survey.is_stalled && now - self.started_at < TUNING.long_patience)
             || (lacks_witnesses && !self.is_answered());
-        let has_laggards = (is_pending && is_over_for_most)
-            || (survey.has_a_full_link && self.company > 1 && self.has_the_bulk());
+        let has_laggards =
+            is_pending || (survey.has_a_full_link && self.company > 1 && self.has_the_bulk());
         if self.is_busy && !is_busy {
             fleet.limits.busy_for = age.saturating_sub(self.spread);
         }

@@ -167,7 +167,7 @@ pub struct OpenSweep {
     half_after: Option<Duration>,
     /// Whether most of the fleet still has work to do for it.
     pub is_busy: bool,
-    /// Whether the rest is long done, and some stores are still at work.
+    /// Whether some stores still have much to do for it.
     pub has_laggards: bool,
     /// Whether its queries were told to answer at once, or the querier was frozen. Neither is the fleet's doing.
     pub is_cut_short: bool,
