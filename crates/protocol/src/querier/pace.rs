@@ -99,10 +99,10 @@ impl Limits {
         Duration::from_secs_f64(work(hosts, queries) / self.rate())
     }
 
-    /// How long a sweep keeps the next from starting. A small fleet's queries need as many witnesses as a large one's.
+    /// How long a sweep keeps the next from starting.
     pub fn clear_time(&self, hosts: usize, queries: usize) -> Duration {
         let trips = self.busy_for.min(TUNING.short_patience + TUNING.initial_rtt);
-        self.half_time(hosts.max(QUERY_COST), queries) + trips
+        self.half_time(hosts, queries) + trips
     }
 
     /// The most queries whose [`Self::half_time`] is within this.

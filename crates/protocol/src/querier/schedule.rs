@@ -123,15 +123,25 @@ impl Querier {
         if self.sweeps.iter().any(OpenSweep::is_backed_up) && !self.queue.has_urgent() {
             return None;
         }
-        // A store that is two sweeps behind would fall further behind with each, until none heard it.
-        // That holds up no question that is most likely about others.
-        let late_at = self.queue.next_late(self.time_needed());
-        let is_behind = self.sweeps.iter().rev().skip(1).any(|it| it.has_laggards);
-        let wanted = match is_behind && !self.queue.has_narrow() {
-            true => wanted.max(late_at.unwrap_or(Time::NEVER).min(self.started_at + TUNING.lag)),
-            false => wanted,
-        };
         let (limits, overload) = (&self.fleet.limits, &self.fleet.overload);
+        let (hosts, late_at) =
+            (self.topology.hosts.len(), self.queue.next_late(self.time_needed()));
+        let is_light =
+            |last: &OpenSweep| limits.is_light(hosts, last.queries.len().max(self.queue.len()));
+        // Sweeps that came faster than their work is done would only slow each other's last replies.
+        let newest = self.sweeps.last().filter(|it| !is_light(it) && !it.is_answered());
+        let done_at = newest.map(|it| {
+            it.started_at + it.median_trip + 2 * limits.half_time(hosts, it.queries.len())
+        });
+        // A store that is behind would fall further behind with each sweep, until none heard it. That holds up
+        // no question that is most likely about others, and one light sweep holds up none.
+        let mut older = self.sweeps.iter().rev().skip(usize::from(newest.is_none()));
+        let is_behind = older.any(|it| it.has_laggards);
+        let spared_until =
+            (is_behind && !self.queue.has_narrow()).then(|| self.started_at + TUNING.lag);
+        let wanted = done_at
+            .max(spared_until)
+            .map_or(wanted, |it| wanted.max(it.min(late_at.unwrap_or(it))));
         let mut busy = self.sweeps.iter().filter(|it| it.is_busy);
         // A fleet with a backlog is left to work it off, but is tried now and then.
         let tried_at = self.started_at + 3 * TUNING.long_patience;
@@ -150,10 +160,8 @@ impl Querier {
             return Some(wanted.max(tried_at));
         }
         // On a quiet fleet, a question should not wait for the one before it.
-        let is_light =
-            limits.is_light(self.topology.hosts.len(), last.queries.len().max(self.queue.len()));
         let is_quick = limits.busy_for < last.median_trip + TUNING.short_patience;
-        let is_quiet = busy.next().is_none() && is_light && (is_quick || !last.lacks_most());
+        let is_quiet = busy.next().is_none() && is_light(last) && (is_quick || !last.lacks_most());
         let all_started_at = last.started_at + last.spread;
         let held_until = all_started_at + LONGEST_HOLD;
         // A caller in a hurry cannot make sweeps come much faster than the fleet takes them.

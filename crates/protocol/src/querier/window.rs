@@ -10,7 +10,7 @@ use crate::{Time, tuning::TUNING};
 /// Relays can hold witnesses back, but cannot shrink it below what a far fleet needs for a modest load,
 /// or below one witness for every so many hosts.
 const LEAST: usize = 600;
-const HOSTS_PER_WITNESS: usize = 50;
+const HOSTS_PER_WITNESS: usize = 36;
 
 /// A fleet whose receipts are prompt is trusted with this many before it has shown any rate.
 const ON_TRUST: usize = 4800;

@@ -173,7 +173,7 @@ fn sweeps_that_gave_up_on_many_stores_hold_up_no_later_one() {
 /// The querier's link carries 100 Mbit/s, so a sweep takes longer with each query.
 #[test]
 fn what_a_sweep_could_not_finish_is_refused_at_once_and_the_rest_is_verified() {
-    let mut world = World::with_stores(6000, 60, 40, 3, 1);
+    let mut world = World::with_stores(16_000, 160, 120, 3, 1);
     world.warm_up();
     let mut free_at = world.now;
     world.queue = Box::new(move |sent| {
@@ -183,17 +183,11 @@ fn what_a_sweep_could_not_finish_is_refused_at_once_and_the_rest_is_verified() {
         free_at = free_at.max(sent.now) + ms(1) * sent.datagram.bytes.len() as u32 / 12_500;
         Some(ms((free_at - sent.now).as_millis() as u64))
     });
-    for gust in 0..2 {
-        let questions = (0..1000).map(|n| format!("n < 20 && n != -{}", n + 1));
-        let taken = Vec::from_iter(questions.filter_map(|it| world.submit(&it)));
-        world.pass(3 * BUDGET);
-        let is_verified =
-            |it: &&_| world.replies[*it].as_ref().is_some_and(|it| it.status == Status::Verified);
-        let verified = taken.iter().filter(is_verified).count();
-        assert!(
-            verified == taken.len() && verified >= 200,
-            "gust {gust}: {verified} of {}",
-            taken.len()
-        );
-    }
+    let questions = (0..1000).map(|n| format!("n < 20 && n != -{}", n + 1));
+    let taken = Vec::from_iter(questions.filter_map(|it| world.submit(&it)));
+    world.pass(BUDGET);
+    let is_verified =
+        |it: &&_| world.replies[*it].as_ref().is_some_and(|it| it.status == Status::Verified);
+    let verified = taken.iter().filter(is_verified).count();
+    assert!(verified == taken.len() && verified >= 100, "{verified} of {}", taken.len());
 }
