@@ -136,9 +136,9 @@ impl Querier {
         // A store that is behind would fall further behind with each sweep, until none heard it. That holds up
         // no question that is most likely about others, and one light sweep holds up none.
         let mut older = self.sweeps.iter().rev().skip(usize::from(newest.is_none()));
-        let is_behind = older.any(|it| it.has_laggards);
-        let spared_until =
-            (is_behind && !self.queue.has_narrow()).then(|| self.started_at + TUNING.lag);
+        let is_behind = older.any(|it| !it.is_busy && it.has_laggards());
+        let spared_until = (is_behind && !self.queue.has_narrow())
+            .then(|| self.started_at + TUNING.lag.max(limits.busy_for));
         let wanted = done_at
             .max(spared_until)
             .map_or(wanted, |it| wanted.max(it.min(late_at.unwrap_or(it))));
@@ -160,7 +160,8 @@ impl Querier {
             return Some(wanted.max(tried_at));
         }
         // On a quiet fleet, a question should not wait for the one before it.
-        let is_quick = limits.busy_for < last.median_trip + TUNING.short_patience;
+        let is_quick =
+            limits.busy_for < last.median_trip + TUNING.short_patience || self.queue.has_narrow();
         let is_quiet = busy.next().is_none() && is_light(last) && (is_quick || !last.lacks_most());
         let all_started_at = last.started_at + last.spread;
         let held_until = all_started_at + LONGEST_HOLD;

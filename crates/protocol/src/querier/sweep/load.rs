@@ -36,21 +36,19 @@ impl OpenSweep {
             || (is_pending && !is_over_for_most && !self.has_the_bulk())
             || (survey.is_stalled && now - self.started_at < TUNING.long_patience)
             || (lacks_witnesses && !self.is_answered());
-        let has_laggards =
-            is_pending || (survey.has_a_full_link && self.company > 1 && self.has_the_bulk());
-        if self.is_busy && !is_busy {
+        let has_work = is_busy || is_pending;
+        if std::mem::replace(&mut self.has_work, has_work) && !has_work {
             fleet.limits.busy_for = age.saturating_sub(self.spread);
+            if survey.pending + survey.resting <= self.tolerated && !self.is_lagging() {
+                fleet.overload.note_kept_up(self.started_at);
+            }
         }
-        let was_at_work = self.is_busy || self.has_laggards;
-        if was_at_work
-            && !is_busy
-            && !is_pending
-            && survey.pending + survey.resting <= self.tolerated
-            && !self.is_lagging()
-        {
-            fleet.overload.note_kept_up(self.started_at);
-        }
-        (self.is_busy, self.has_laggards) = (is_busy, has_laggards);
+        self.is_busy = is_busy;
+    }
+
+    /// Whether some stores still have much to do for it, or the load has left one far behind.
+    pub fn has_laggards(&self) -> bool {
+        self.has_work || (self.survey.has_a_full_link && self.company > 1 && self.has_the_bulk())
     }
 
     /// Whether most of the fleet is late. What only some stores are is their own trouble, and never overload.

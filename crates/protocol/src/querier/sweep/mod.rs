@@ -167,8 +167,8 @@ pub struct OpenSweep {
     half_after: Option<Duration>,
     /// Whether most of the fleet still has work to do for it.
     pub is_busy: bool,
-    /// Whether some stores still have much to do for it.
-    pub has_laggards: bool,
+    /// Whether so much of it has that its answers could not yet be verified.
+    has_work: bool,
     /// Whether its queries were told to answer at once, or the querier was frozen. Neither is the fleet's doing.
     pub is_cut_short: bool,
     freezes: Freezes,
@@ -297,7 +297,7 @@ impl OpenSweep {
             is_lone: false,
             half_after: None,
             is_busy: true,
-            has_laggards: false,
+            has_work: true,
             is_cut_short: false,
             freezes: Freezes::default(),
             flows: Flows::new(flows),
