@@ -221,7 +221,7 @@ impl Attempt {
         let sender = self.id.is_none().then_some(&*self.token);
         let asked = Asked::new(sender, &self.request, self.state().outcome.body);
         subjects.iter().try_fold(change, |change, subject| {
-            let recent = Recent::read(&self.ledger, subject)?;
+            let recent = Recent::read(&self.ledger, subject, &row_of(subject))?;
             if may_undo {
                 recent.check(asked)?;
             }

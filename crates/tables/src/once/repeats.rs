@@ -6,7 +6,6 @@ use tallyproof_api::refusal::RefusalCode;
 use tallyproof_ledger::{Change, Ledger};
 use tallyproof_serving::refusal::Refusal;
 
-use super::row_of;
 use crate::catalog::SUBJECTS;
 
 /// Longer than clients go on repeating a request. After that, it is taken to be meant anew.
@@ -46,10 +45,12 @@ pub struct Recent {
 }
 
 impl Recent {
-    pub fn read(ledger: &Ledger, subject: &blake3::Hash) -> Result<Self, Refusal> {
-        let (key, now_ms) = (format!("{}-recent", row_of(subject)), ledger.agreed_time_ms());
+    /// `row` is the key of the subject's own row.
+    pub fn read(ledger: &Ledger, subject: &blake3::Hash, row: &str) -> Result<Self, Refusal> {
+        let (key, now_ms) = (format!("{row}-recent"), ledger.agreed_time_ms());
         let row = ledger.get(SUBJECTS, &key)?;
-        let mut made: Vec<Made> = row.as_ref().map_or(Ok(Vec::new()), crate::unpack)?;
+        let mut made: Vec<Made> =
+            row.and_then(|it| postcard::from_bytes(&it.value).ok()).unwrap_or_default();
         made.retain(|it| it.at_ms.abs_diff(now_ms) < REPEATED_WITHIN_MS);
         Ok(Self { key, subject: digest(subject.as_bytes()), made, now_ms })
     }
@@ -76,7 +77,7 @@ impl Recent {
         self.made.push(Made { subject, asked, at_ms });
         let kept = &self.made[self.made.len().saturating_sub(MAX_IN_A_ROW)..];
         match kept.iter().any(has_no_id) {
-            true => change.put(SUBJECTS, &self.key, crate::pack(&kept)),
+            true => change.put(SUBJECTS, &self.key, postcard::to_stdvec(kept).expect("it encodes")),
             false => change,
         }
     }
