@@ -20,13 +20,21 @@ use crate::{NodeId, Unavailable};
 const LONG_SILENCE: Duration = Duration::from_secs(3);
 const COMPARE_TIMEOUT: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy)]
 enum Relation {
     /// With no long silence since the comparison.
     Kin {
         heard: Instant,
     },
-    Parted,
+    Parted {
+        last_seen: Instant,
+    },
+}
+
+impl Relation {
+    fn is_parted(&self) -> bool {
+        matches!(self, Self::Parted { .. })
+    }
 }
 
 #[derive(Default)]
@@ -42,12 +50,21 @@ impl Kinship {
 
     /// Has lines compared again before Raft sends the peer anything more.
     pub fn doubt(&self, peer: NodeId) {
-        self.relations().retain(|id, it| *id != peer || *it == Relation::Parted);
+        self.relations().retain(|id, it| *id != peer || it.is_parted());
     }
 
     /// A querier whose history had parted from this one's when they last compared.
     pub fn parted(&self) -> Option<NodeId> {
-        self.relations().iter().find(|(_, it)| **it == Relation::Parted).map(|(peer, _)| *peer)
+        self.relations().iter().find(|(_, it)| it.is_parted()).map(|(peer, _)| *peer)
+    }
+
+    /// An append shows a parting sooner than lines do, so they undo none that has only just been seen.
+    fn note_agreement(&self, peer: NodeId) {
+        let mut relations = self.relations();
+        match relations.get(&peer) {
+            Some(Relation::Parted { last_seen }) if last_seen.elapsed() < LONG_SILENCE => {}
+            _ => _ = relations.insert(peer, Relation::Kin { heard: Instant::now() }),
+        }
     }
 
     fn is_kin(&self, peer: NodeId) -> bool {
@@ -74,7 +91,7 @@ pub async fn check(node: &Node, peer: NodeId) -> Result<(), Unavailable> {
     let places = theirs.places();
     own.add(node.store()?.run(|store| Ok(store.view()?.samples(places))).await?);
     if !own.has_parted_from(&theirs) {
-        node.kinship.relations().insert(peer, Relation::Kin { heard: Instant::now() });
+        node.kinship.note_agreement(peer);
         return Ok(());
     }
     Err(note_parting(node, peer))
@@ -82,7 +99,8 @@ pub async fn check(node: &Node, peer: NodeId) -> Result<(), Unavailable> {
 
 fn note_parting(node: &Node, peer: NodeId) -> Unavailable {
     let reason = different_histories(node.config.id, peer);
-    if node.kinship.relations().insert(peer, Relation::Parted) != Some(Relation::Parted) {
+    let parted = Relation::Parted { last_seen: Instant::now() };
+    if !node.kinship.relations().insert(peer, parted).is_some_and(|it| it.is_parted()) {
         tracing::error!("{reason}");
     }
     reason
