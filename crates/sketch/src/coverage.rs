@@ -191,7 +191,9 @@ impl HostCounts {
     /// than the fleet's rate of the same kind explains.
     pub fn is_short_for(self, fleet: Self) -> bool {
         let is_unlikely = |some: u32, hosts: u64, rate: f64| {
-            f64::from(some) > rate * hosts as f64
+            // Nothing within two standard errors is rare, and the exact chance is slow to work out.
+            let mean = rate * hosts as f64;
+            f64::from(some) > mean + 2.0 * (mean * (1.0 - rate)).max(0.0).sqrt()
                 && chance_of_at_least(some.into(), hosts, rate) < FALSE_SHORTFALLS
         };
         is_unlikely(self.unheard, self.running(), fleet.unheard_share())

@@ -43,7 +43,7 @@ pub use more::More;
 pub use query::{Digest, Query, QueryId, Serial};
 pub use rank::{Cutoff, Rank, RankKey};
 pub use receipt::{
-    Ciphertext, Fingerprint, Fingerprints, QueryMask, Receipt, ReceiptKey, Token, Verdicts,
+    Ciphertext, Fingerprint, Fingerprints, Halves, QueryMask, Receipt, ReceiptKey, Token, Verdicts,
 };
 pub use report::{PerWitness, Proof, Report};
 pub use seal::{Opening, Seal};

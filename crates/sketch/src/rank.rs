@@ -14,6 +14,7 @@ const RANKS: f64 = u64::MAX as f64;
 pub struct Rank(pub u64);
 
 impl Rank {
+    #[inline]
     pub fn of(key: &RankKey, agent: AgentId) -> Self {
         Self(SipHasher24::new_with_key(&key.0).hash(&agent.0.to_be_bytes()))
     }

@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use tallyproof_registry::{AgentId, Registry, RelayId, StoreId};
-use tallyproof_sketch::{QueryId, Verdict};
+use tallyproof_sketch::{AgentSet, QueryId, Verdict};
 
 use super::{
     Querier,
@@ -161,19 +161,20 @@ impl Listener {
     fn so_far(&self, receipts: &Receipts) -> Late {
         let hosts = |verdict: Option<Verdict>| {
             let of_part = |&(part, seats): &(usize, Seats)| {
+                let heard = seats & receipts.seats(part, Presence::Heard);
                 let said = |verdict| receipts.said(part, self.index, verdict) & seats;
                 // An agent speaks only for its own host, so a match that its labels rule out fails.
-                let impostors = said(Verdict::Match) - self.scope.could_match[part];
+                let impostors = || said(Verdict::Match) - self.scope.could_match[part];
                 let seats = match verdict {
-                    Some(Verdict::Error) => said(Verdict::Error) | impostors,
-                    Some(verdict) => said(verdict) - impostors,
-                    None => seats - receipts.seats(part, Presence::Heard),
+                    None => seats - heard,
+                    _ if heard.is_empty() => heard,
+                    Some(Verdict::Error) => said(Verdict::Error) | impostors(),
+                    Some(verdict) => said(verdict) - impostors(),
                 };
                 receipts.topology.agents(part, seats)
             };
-            let mut hosts = Vec::from_iter(self.unheard.iter().flat_map(of_part));
-            hosts.sort_unstable();
-            hosts
+            // For thousands of hosts a bitmap is several times quicker than sorting.
+            AgentSet::from_iter(self.unheard.iter().flat_map(of_part)).iter().collect()
         };
         Late {
             answer: QueryId::default(),
@@ -214,7 +215,10 @@ impl Querier {
                     & listener.scope.could_match[part])
                     .len()
             };
-            let has_news = listener.unheard.iter().map(matches).sum::<usize>() > known;
+            let has_come =
+                |it: &&(usize, Seats)| !(receipts.seats(it.0, Presence::Heard) & it.1).is_empty();
+            let has_news =
+                listener.unheard.iter().filter(has_come).map(matches).sum::<usize>() > known;
             has_news.then(|| Late { answer, ..listener.so_far(receipts) })
         })
     }

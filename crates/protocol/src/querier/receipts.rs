@@ -90,24 +90,26 @@ impl Opened {
             let run = aggregate.run_of(seat).unwrap_or_else(|| leave.run(agent));
             (seat, (agent, run, key.of_run(run)), text)
         };
-        let receipts = Vec::from_iter(aggregate.iter().map(with_key));
-        let tags =
-            receipts.iter().map(|&(_, (agent, _, key), text)| key.tag(&sweep.digest, agent, text));
+        let mut receipts = Vec::with_capacity(aggregate.seats().len());
+        receipts.extend(aggregate.halves().map(with_key));
+        let tags = receipts
+            .iter()
+            .map(|&(_, (agent, _, key), text)| key.tag_of(&sweep.digest, agent, text));
         (tags.fold(0, |all, tag| all ^ tag) == aggregate.tag).then_some(())?;
         let grouped = usize::from(sweep.sweep.grouped);
-        let words = |text| match sweep.sweep.form_read_by(text) {
+        let words = |verdicts: u128| match sweep.sweep.form_read_by(verdicts.into()) {
             Some(Form::Paged) => [sweep.sweep.receipt_words(); 2],
             _ => [0, grouped],
         };
-        receipts.iter().all(|it| words(it.2).contains(&it.2.fingerprints.len())).then_some(())?;
+        receipts.iter().all(|it| words(it.2.0).contains(&it.2.1.len())).then_some(())?;
         let (mut fingerprints, mut old, mut marked) = (Vec::new(), Seats::default(), 0);
         let (mut hosts, mut findings, mut other_runs) =
             (Vec::with_capacity(receipts.len()), Findings::default(), Vec::new());
         for (seat, (agent, run, key), text) in
             receipts.into_iter().filter(|it| !heard.contains(it.0))
         {
-            let mut verdicts = key.decrypt(&sweep.digest, agent, queries, text);
-            let form = sweep.sweep.form_read_by(text);
+            let mut verdicts = key.decrypt_halves(&sweep.digest, agent, queries, text);
+            let form = sweep.sweep.form_read_by(text.0.into());
             marked += u64::from(form == Some(Form::Paged));
             if form == Some(Form::Plain) {
                 old.insert(seat);
@@ -124,9 +126,12 @@ impl Opened {
             }
             findings.note(seat, verdicts);
             hosts.push((seat, agent));
-            fingerprints.extend(&*key.mask(&sweep.digest, agent, &text.fingerprints));
-            // An agent that is too old has sent none, and zeros say so. Further words are verdicts.
-            fingerprints.resize(grouped * hosts.len(), Fingerprint::default());
+            if grouped > 0 {
+                // An agent that is too old has sent none, and zeros say so. Further words are verdicts.
+                let words = &text.1[..grouped.min(text.1.len())];
+                fingerprints.extend(&*key.mask(&sweep.digest, agent, words));
+                fingerprints.resize(grouped * hosts.len(), Fingerprint::default());
+            }
         }
         Some(Self {
             part,

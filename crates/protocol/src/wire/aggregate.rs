@@ -1,6 +1,6 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tallyproof_sketch::{Ciphertext, Fingerprint, Fingerprints, Receipt};
+use tallyproof_sketch::{Ciphertext, Fingerprint, Fingerprints, Halves, Receipt};
 
 use super::{More, Seats};
 
@@ -70,10 +70,15 @@ impl Aggregate {
 
     /// Each seat with its ciphertext, in order.
     pub fn iter(&self) -> impl Iterator<Item = (u8, Ciphertext)> {
-        self.seats.iter().zip(&self.verdicts).map(|(seat, &verdicts)| {
-            let fingerprints = self.fingerprints_of(seat).iter().copied().collect();
-            (seat, Ciphertext { verdicts, fingerprints })
+        self.halves().map(|(seat, (verdicts, words))| {
+            (seat, Ciphertext { verdicts, fingerprints: words.iter().copied().collect() })
         })
+    }
+
+    /// The same, with no copies.
+    pub fn halves(&self) -> impl Iterator<Item = (u8, Halves<'_>)> {
+        let all = self.seats.iter().zip(&self.verdicts);
+        all.map(|(seat, &verdicts)| (seat, (verdicts, self.fingerprints_of(seat))))
     }
 
     fn fingerprints_of(&self, seat: u8) -> &[Fingerprint] {

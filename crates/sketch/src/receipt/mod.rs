@@ -35,6 +35,9 @@ pub struct Ciphertext {
     pub fingerprints: Fingerprints,
 }
 
+/// The two fields of a [`Ciphertext`], where they lie apart.
+pub type Halves<'a> = (u128, &'a [Fingerprint]);
+
 /// For a sweep with no grouped query.
 impl From<u128> for Ciphertext {
     fn from(verdicts: u128) -> Self {
@@ -156,9 +159,19 @@ impl ReceiptKey {
     }
 
     pub fn tag(&self, sweep: &Digest, agent: AgentId, ciphertext: Ciphertext) -> u64 {
+        self.tag_of(sweep, agent, (ciphertext.verdicts, &ciphertext.fingerprints))
+    }
+
+    /// The same for the two halves of a ciphertext. A querier tags each host's a few times in every sweep, and
+    /// copying a whole [`Ciphertext`] takes as long.
+    #[inline]
+    pub fn tag_of(&self, sweep: &Digest, agent: AgentId, (verdicts, words): Halves<'_>) -> u64 {
+        if words.is_empty() {
+            return self.hash(sweep, agent, Purpose::Tag, verdicts);
+        }
         let mut hasher = SipHasher24::new_with_key(&self.0);
-        hasher.write(&self.input(sweep, agent, Purpose::Tag, ciphertext.verdicts));
-        ciphertext.fingerprints.iter().for_each(|it| hasher.write(&it.0));
+        hasher.write(&self.input(sweep, agent, Purpose::Tag, verdicts));
+        words.iter().for_each(|it| hasher.write(&it.0));
         hasher.finish()
     }
 
@@ -170,10 +183,21 @@ impl ReceiptKey {
         queries: usize,
         text: Ciphertext,
     ) -> Verdicts {
-        let first = self.apply_keystream(sweep, agent, queries, text.verdicts);
+        self.decrypt_halves(sweep, agent, queries, (text.verdicts, &text.fingerprints))
+    }
+
+    #[inline]
+    pub fn decrypt_halves(
+        &self,
+        sweep: &Digest,
+        agent: AgentId,
+        queries: usize,
+        (verdicts, words): Halves<'_>,
+    ) -> Verdicts {
+        let first = self.apply_keystream(sweep, agent, queries, verdicts);
         let mut all = [first as u64, (first >> 64) as u64, 0, 0, 0, 0, 0, 0];
         if queries > Verdicts::FIRST {
-            let words = self.mask(sweep, agent, &text.fingerprints);
+            let words = self.mask(sweep, agent, words);
             let further = &words[words.len().saturating_sub(Verdicts::words(queries))..];
             for (at, word) in (2..).zip(further) {
                 all[at] = u64::from_be_bytes(word.0) & used_bits(queries - PER_WORD * at) as u64;
@@ -202,6 +226,7 @@ impl ReceiptKey {
         Bytes(hasher.finish().to_be_bytes())
     }
 
+    #[inline]
     fn apply_keystream(&self, sweep: &Digest, agent: AgentId, queries: usize, text: u128) -> u128 {
         let block = |n: usize| {
             u128::from(self.hash(sweep, agent, Purpose::Keystream, n as u128)) << (64 * n)
@@ -210,10 +235,12 @@ impl ReceiptKey {
         (text ^ keystream) & used_bits(queries)
     }
 
+    #[inline]
     fn hash(&self, sweep: &Digest, agent: AgentId, purpose: Purpose, value: u128) -> u64 {
         SipHasher24::new_with_key(&self.0).hash(&self.input(sweep, agent, purpose, value))
     }
 
+    #[inline]
     fn input(&self, sweep: &Digest, agent: AgentId, purpose: Purpose, value: u128) -> [u8; 53] {
         let mut input = [purpose as u8; 53];
         input[..28].copy_from_slice(&sweep.0[..28]);

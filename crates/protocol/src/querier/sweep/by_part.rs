@@ -1,7 +1,7 @@
 //! A map from the positions of a sweep's parts, for the loops that look every part up at each review.
 
-/// In order of part. The values are boxed, so that the parts which have none cost little.
-pub struct ByPart<T>(Vec<Option<Box<T>>>);
+/// In order of part, and side by side in memory, so that those loops seldom wait for it.
+pub struct ByPart<T>(Vec<Option<T>>);
 
 impl<T> ByPart<T> {
     pub fn new(parts: usize) -> Self {
@@ -9,21 +9,15 @@ impl<T> ByPart<T> {
     }
 
     pub fn get(&self, part: usize) -> Option<&T> {
-        self.0[part].as_deref()
+        self.0[part].as_ref()
     }
 
     pub fn get_mut(&mut self, part: usize) -> Option<&mut T> {
-        self.0[part].as_deref_mut()
+        self.0[part].as_mut()
     }
 
     pub fn get_or_insert_with(&mut self, part: usize, new: impl FnOnce() -> T) -> &mut T {
-        self.0[part].get_or_insert_with(|| Box::new(new()))
-    }
-
-    /// One field of every part's value. A loop that branched on each as it read it would wait for memory
-    /// each time.
-    pub fn gather<F: Default>(&self, field: impl Fn(&T) -> F) -> Vec<F> {
-        self.0.iter().map(|it| it.as_deref().map(&field).unwrap_or_default()).collect()
+        self.0[part].get_or_insert_with(new)
     }
 
     pub fn parts(&self) -> impl Iterator<Item = usize> {
@@ -31,10 +25,10 @@ impl<T> ByPart<T> {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (usize, &T)> {
-        self.0.iter().enumerate().filter_map(|(part, it)| Some((part, it.as_deref()?)))
+        self.0.iter().enumerate().filter_map(|(part, it)| Some((part, it.as_ref()?)))
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = (usize, &mut T)> {
-        self.0.iter_mut().enumerate().filter_map(|(part, it)| Some((part, it.as_deref_mut()?)))
+        self.0.iter_mut().enumerate().filter_map(|(part, it)| Some((part, it.as_mut()?)))
     }
 }

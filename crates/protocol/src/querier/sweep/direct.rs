@@ -84,9 +84,9 @@ impl Wait {
     }
 }
 
-/// One part's share.
+/// One part's share. Every review reads them all, so what is large is boxed.
 struct Asked {
-    links: Part,
+    links: Box<Part>,
     receipts: Chore,
     witnesses: Chore,
     method: Method,
@@ -109,7 +109,7 @@ struct Asked {
 #[derive(Default)]
 pub(super) struct Chore {
     seats: Seats,
-    pub job: Option<Job>,
+    pub job: Option<Box<Job>>,
     rounds: u8,
     pub order_at: Time,
 }
@@ -189,7 +189,7 @@ impl Direct {
         paths: &Paths,
     ) -> &mut Asked {
         self.asked.get_or_insert_with(part, || Asked {
-            links: Part::beside(topology.parts[topology.parts_beside(part).end - 1].id),
+            links: Part::beside(topology.parts[topology.parts_beside(part).end - 1].id).into(),
             receipts: Chore::default(),
             witnesses: Chore::default(),
             method: topology.method(part),
@@ -244,14 +244,15 @@ impl Asked {
 
 impl Chore {
     fn is_due(&self, now: Time) -> bool {
-        self.order_at <= now || self.job.as_ref().and_then(Job::wake_at).is_some_and(|at| at <= now)
+        self.order_at <= now
+            || self.job.as_deref().and_then(Job::wake_at).is_some_and(|at| at <= now)
     }
 
     /// Gives the job its work anew at each pause, as orders would, and lets it ask.
     pub fn run(&mut self, task: impl FnOnce(u8) -> Task, cx: &mut Context<'_>, out: &mut Outbox) {
         if self.order_at <= cx.now {
             let task = task(self.rounds);
-            let job = self.job.get_or_insert_with(|| Job::new(&task, cx));
+            let job = self.job.get_or_insert_with(|| Job::new(&task, cx).into());
             job.take_order(Route::new(), task, cx);
             (self.rounds, self.order_at) =
                 (self.rounds.saturating_add(1), cx.now + TUNING.longest_pause);
@@ -304,7 +305,11 @@ impl OpenSweep {
             asked.has_had_its_tries = tried_at <= now && !(asked.has_collectors && asked.is_rushed);
             waits.extend((!expected.is_empty()).then_some(Wait { part, tried_at, until }));
             let testimony = &self.flows[part].testimony;
-            let owing = testimony.seats() & asked.witnesses.seats;
+            // Most parts are asked only for receipts, and their flows are not in the cache.
+            let owing = match asked.witnesses.seats {
+                none if none.is_empty() => none,
+                seats => testimony.seats() & seats,
+            };
             let asks_receipts = !expected.is_empty() && asked.receipts.is_due(now);
             let asks_witnesses = !is_answered && !owing.is_empty() && asked.witnesses.is_due(now);
             if !asks_receipts && !asks_witnesses {
@@ -385,16 +390,16 @@ impl OpenSweep {
         let (mut due, mut in_use) = (Vec::new(), 0);
         direct.waits.clear();
         direct.left_out.clear();
-        let all_asked = direct.asked.gather(|it| it.receipts.seats);
+        let mut awaited = self.awaited.iter().copied().peekable();
         for (part, flow) in self.flows.iter().enumerate() {
             let unheard = receipts.seats(part, Presence::Unheard);
-            let asked = all_asked[part];
+            let asked = direct.asked.get(part).map(|it| it.receipts.seats).unwrap_or_default();
+            let is_given_up = awaited.next_if_eq(&part).is_none();
             in_use +=
                 ((asked - receipts.unrelayed[part]) & (unheard | receipts.bypassed[part])).len();
             if (unheard - asked).is_empty() {
                 continue;
             }
-            let is_given_up = self.awaited.binary_search(&part).is_err();
             let has_nobody = |reachable: Seats| ((reachable & unheard) - asked).is_empty();
             if is_given_up && direct.reachable[part].is_some_and(has_nobody) {
                 continue;
