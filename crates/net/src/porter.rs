@@ -32,6 +32,8 @@ pub struct Porter {
     shared: Arc<Shared>,
     waker: Waker,
     rests_until: Instant,
+    /// Empty trays, which take the place of full ones.
+    spare: [Arrived; 2],
 }
 
 #[derive(Default)]
@@ -61,9 +63,11 @@ struct Arrived {
 }
 
 impl Arrived {
-    fn hand_over(&self, each: &mut dyn FnMut(Option<Instant>, SocketAddr, &[u8])) {
+    fn hand_over(&mut self, each: &mut dyn FnMut(Option<Instant>, SocketAddr, &[u8])) {
         let all = self.datagrams.iter().zip(&self.times);
         all.for_each(|(it, &came)| each(Some(came), it.to, it.bytes));
+        self.datagrams.clear();
+        self.times.clear();
     }
 }
 
@@ -76,7 +80,7 @@ impl Porter {
         let shared = Arc::<Shared>::default();
         let own = Arc::clone(&shared);
         thread::Builder::new().name("sockets".into()).spawn(move || own.carry(open()))?;
-        Ok(Self { shared, waker, rests_until: Instant::now() })
+        Ok(Self { shared, waker, rests_until: Instant::now(), spare: Default::default() })
     }
 }
 
@@ -116,13 +120,7 @@ impl Shared {
 
 impl Link for Porter {
     fn send(&mut self, outbox: &Outbox) {
-        let (mut datagrams, mut batches) = (outbox.iter(), Vec::new());
-        while datagrams.len() > 0 {
-            let mut batch = Outbox::default();
-            let some = datagrams.by_ref().take(SENT_AT_ONCE);
-            some.for_each(|it| batch.push(it.to, it.bytes, it.copies));
-            batches.push(batch);
-        }
+        let batches = Vec::from_iter(outbox.batches(SENT_AT_ONCE));
         let mut trays = self.shared.trays();
         let was_empty = trays.leaving.is_empty();
         for batch in batches {
@@ -158,11 +156,14 @@ impl Link for Porter {
         let (mut trays, _) = waited.expect("nothing panics while holding the trays");
         trays.error.take().map_or(Ok(()), Err)?;
         trays.has_rung = false;
-        let relayed = mem::take(&mut trays.arrived[0]);
-        let direct = (self.rests_until <= Instant::now()).then(|| mem::take(&mut trays.arrived[1]));
+        let ([relayed, direct], has_rested) = (&mut self.spare, self.rests_until <= Instant::now());
+        mem::swap(relayed, &mut trays.arrived[0]);
+        if has_rested {
+            mem::swap(direct, &mut trays.arrived[1]);
+        }
         drop(trays);
         relayed.hand_over(each);
-        if let Some(direct) = direct {
+        if has_rested {
             let began = Instant::now();
             direct.hand_over(each);
             self.rests_until = Instant::now() + began.elapsed() * REST_FACTOR;

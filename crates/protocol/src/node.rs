@@ -118,6 +118,16 @@ impl Outbox {
         })
     }
 
+    /// A copy, in pieces of at most so many datagrams.
+    pub fn batches(&self, datagrams: usize) -> impl Iterator<Item = Self> {
+        self.entries.chunks(datagrams).map(|some| {
+            let (start, end) = (some[0].1.start, some[some.len() - 1].1.end);
+            let entries =
+                some.iter().map(|(to, it, n)| (*to, it.start - start..it.end - start, *n));
+            Self { bytes: self.bytes[start..end].into(), entries: entries.collect() }
+        })
+    }
+
     /// The memory that its datagrams take.
     pub fn bytes(&self) -> usize {
         self.bytes.len() + size_of_val(&*self.entries)

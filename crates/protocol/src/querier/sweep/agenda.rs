@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use super::TICK;
-use crate::Time;
+use crate::{Time, tuning::TUNING};
 
 /// Reviews are further apart by one tick for every so many flows that they must look into.
 const FLOWS_PER_TICK: usize = 800;
@@ -16,10 +16,19 @@ const GLANCES_PER_FLOW: usize = 8;
 
 const LONGEST_GAP: Duration = Duration::from_millis(64);
 
+/// On a real clock, a review is followed by a rest of so many times as long as its wake took. A wake that is
+/// behind serves every open sweep, so together they leave the thread most of its time for replies.
+const REST_FACTOR: u32 = 10;
+
+/// The path with no relay repeats only in reviews, and its hosts must have their tries.
+const LONGEST_REST: Duration = TUNING.shortest_pause;
+
 pub struct Agenda {
     /// By part. `None` for a flow that has no more orders to send, unless it gets news.
     due: Vec<Option<Time>>,
     review_at: Time,
+    /// When the last review began, until its wake has ended.
+    began_at: Option<Time>,
     /// Whether the present tick is a review.
     pub is_review: bool,
 }
@@ -27,7 +36,7 @@ pub struct Agenda {
 impl Agenda {
     pub fn new(parts: usize) -> Self {
         let due = vec![Some(Time::default()); parts];
-        Self { due, review_at: Time::default(), is_review: true }
+        Self { due, review_at: Time::default(), began_at: None, is_review: true }
     }
 
     /// Begins a tick, at which this many flows lack something.
@@ -36,6 +45,15 @@ impl Agenda {
         if self.is_review {
             let work = lacking + self.due.len() / GLANCES_PER_FLOW;
             self.review_at = now + (TICK * (work / FLOWS_PER_TICK) as u32).min(LONGEST_GAP);
+            self.began_at = Some(now);
+        }
+    }
+
+    /// A wake has just ended.
+    pub fn rest(&mut self, now: Time) {
+        if let Some(began) = self.began_at.take() {
+            let rest = (REST_FACTOR * (now - began)).min(LONGEST_REST);
+            self.review_at = self.review_at.max(began + rest);
         }
     }
 
@@ -81,6 +99,20 @@ mod tests {
         assert_eq!(reviews(2000, 300).len(), 20);
         assert_eq!(reviews(5000, 2000), [0, 3, 6, 9, 12, 15, 18]);
         assert_eq!(reviews(20_000, 20_000), [0, 8, 16]);
+    }
+
+    #[test]
+    fn reviews_that_take_long_come_less_often_but_still_at_every_shortest_pause() {
+        let reviews = |took_ms| {
+            let mut agenda = Agenda::new(100);
+            let is_review = |&tick: &u32| {
+                agenda.begin(at(tick), 10);
+                agenda.rest(at(tick) + Duration::from_millis(took_ms));
+                agenda.is_review
+            };
+            (0..20).filter(is_review).count()
+        };
+        assert_eq!([0, 2, 100].map(reviews), [20, 7, 4]);
     }
 
     #[test]

@@ -21,6 +21,9 @@ use crate::{
 /// About a millisecond of work.
 const PARTS_PER_JOB: usize = 12;
 
+/// Fewer receipts take a fifth of a millisecond, and may be the last that an answer waits for.
+const WORTH_HANDING_OVER: usize = 512;
+
 /// An aggregate that has yet to be checked.
 pub struct Arrival {
     pub at: Dated,
@@ -85,7 +88,12 @@ impl Arrivals {
 
     /// Has other threads open what is waiting, unless that is little. A later [`Self::open`] takes the results.
     pub fn hand_over(&mut self, since: Time, flows: &[Flow], sweep: Sweep<'_>, cores: &Cores) {
-        if !cores.has_background() || self.waiting.len() < PARTS_PER_JOB {
+        // A part's arrivals are mostly copies of each other.
+        let hosts = |arrivals: &Vec<Arrival>| {
+            arrivals.iter().fold(Seats::default(), |all, it| all | it.aggregate.seats).len()
+        };
+        let waiting = || self.waiting.values().map(hosts).sum::<usize>();
+        if !cores.has_background() || waiting() < WORTH_HANDING_OVER {
             return;
         }
         let (mut parts, opener) = (self.take_waiting(flows, sweep.0), Arc::new(Opener::new(sweep)));
@@ -119,7 +127,7 @@ impl Arrivals {
         }
         let waiting = self.take_waiting(flows, receipts);
         ended.iter().for_each(|it| _ = self.busy.remove(&it.part));
-        let is_little = waiting.len() < PARTS_PER_JOB || !ended.is_empty();
+        let is_little = waiting.len() < PARTS_PER_JOB || cores.has_background();
         let cores = if is_little { &Cores::default() } else { cores };
         if !waiting.is_empty() {
             let opener = Opener::new(sweep);

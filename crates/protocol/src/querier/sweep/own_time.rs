@@ -46,6 +46,7 @@ impl OpenSweep {
 
     /// A part's clocks start when its first order leaves, however late the tick was and however long it took.
     pub fn note_sent(&mut self, now: Time) {
+        self.agenda.rest(now);
         for part in std::mem::take(&mut self.freezes.just_begun) {
             let flow = &mut self.flows[part];
             flow.outlook.asked_at = now;

@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 use tallyproof_registry::RelayId;
 
 use super::{
-    Flow, OpenSweep, Opened, Presence, TICK,
+    Flow, OpenSweep, Opened, Presence,
     flow::Phase,
     intake::{Way, admit},
     opening::Arrival,
@@ -93,7 +93,7 @@ impl OpenSweep {
     pub fn check_replies(&mut self, now: Time, fleet: &mut FleetState, cores: &Cores) {
         let sieves = || self.queries.iter().map(|it| it.sieve()).collect();
         let of = (&*self.receipts, &self.signed, &sieves as _);
-        if self.tick > TICK && now - self.started_at < TUNING.sweep_lifetime {
+        if now - self.started_at < TUNING.sweep_lifetime {
             let last_tick = Time::from(self.tick_at - self.tick.into());
             self.arrivals.hand_over(last_tick, &self.flows, of, cores);
         }
