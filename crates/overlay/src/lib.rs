@@ -173,7 +173,9 @@ impl Overlay {
         until: Instant,
     ) -> Result<Outcome, Refusal> {
         let halfway = Instant::now() + until.saturating_duration_since(Instant::now()) / 2;
-        let scope = self.scope((prompt.expression.clone(), lists), &asker.name);
+        let (topology, question) =
+            (self.topology.borrow().clone(), (prompt.expression.clone(), lists));
+        let scope = self.scopes.work_out(topology, question, &asker.name, Some(halfway));
         let scope =
             timeout_at(halfway.into(), scope).await.map_err(|_| Refusal::overloaded())??;
         let (reply, collected) = oneshot::channel();
@@ -189,7 +191,7 @@ impl Overlay {
         asker: &str,
     ) -> Result<Scope, Refusal> {
         let topology = self.topology.borrow().clone();
-        self.scopes.work_out(topology, question, asker).await
+        self.scopes.work_out(topology, question, asker, None).await
     }
 
     /// Later questions are scoped and swept under this version of the registry.
@@ -527,7 +529,7 @@ impl<L: Link> Thread<L> {
 mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
-    use futures_util::future::join_all;
+    use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
     use tallyproof_registry::{Registry, SecretKey, Settings};
 
     use super::*;
@@ -634,6 +636,21 @@ mod tests {
         assert_eq!(read().await.unwrap(), 2);
     }
 
+    /// Together they need several times as long as they have.
+    #[tokio::test]
+    async fn a_costly_question_whose_turn_cannot_come_in_time_does_not_wait_for_it() {
+        let (overlay, _) = start(2000);
+        let costly = format!("[host]{}.all(x, x == x)", ".map(x, [x,x,x,x])".repeat(10));
+        let halfway = Instant::now() + Duration::from_secs(20);
+        let ask = |_| {
+            let asker = Asker { held: 0, name: "ann".into(), goes_first: false, watched: None };
+            overlay.ask(Prompt::from(&*costly), asker, halfway + Duration::from_secs(20))
+        };
+        let mut asked = FuturesUnordered::from_iter((0..100).map(ask));
+        while !asked.next().await.unwrap().is_err_and(|it| it.is_overload()) {}
+        assert!(Instant::now() < halfway);
+    }
+
     /// Each of the costly questions takes seconds, and there is a minute of them.
     #[tokio::test]
     async fn costly_scopes_hold_up_neither_the_protocols_thread_nor_another_asker() {
@@ -648,7 +665,7 @@ mod tests {
             let topology = overlay.read(Querier::topology).await.unwrap();
             let prefixes = Vec::from_iter((0..45).map(|n| format!("p{n}-")));
             let list = format!("{prefixes:?}.exists(p, host.lowerAscii().startsWith(p))");
-            overlay.scopes.work_out(topology, (list, Vec::new()), "bob").await.unwrap();
+            overlay.scopes.work_out(topology, (list, Vec::new()), "bob", None).await.unwrap();
             assert_eq!(overlay.read(Querier::load).await.unwrap().sweeps_started, 0);
         };
         tokio::select! {

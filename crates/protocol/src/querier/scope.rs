@@ -3,7 +3,10 @@
 //! A question that does more with `host` than compare it with names must be evaluated for every host,
 //! which can take seconds. So the scope is worked out once, before the question is queued, and within one budget for the whole fleet.
 
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::{
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
 
 use tallyproof_question::{KnownLists, Prospect, Question};
 use tallyproof_registry::AgentId;
@@ -13,6 +16,8 @@ use crate::wire::Seats;
 
 /// Two to four seconds of one core. It pays for a list of 60 prefixes at 400,000 hosts.
 const MAX_STEPS: usize = 200_000_000;
+/// On a quick core.
+const NANOS_PER_STEP: u64 = 10;
 const STEPS_PER_SLICE: usize = 400_000;
 /// For the hosts that enrol while a question is queued. These are spent on the protocol's thread.
 const STEPS_FOR_NEW_HOSTS: usize = 50_000;
@@ -106,6 +111,14 @@ impl Scoping {
                 return true;
             }
         }
+    }
+
+    /// About how long one core needs for the rest, going by the hosts that are done.
+    pub fn time_left(&self) -> Duration {
+        let (progress, hosts) = (self.progress(), self.topology.hosts.len());
+        let left: usize = progress.left.iter().map(|it| it.1.len()).sum();
+        let steps = progress.steps.saturating_mul(left) / (hosts - left).max(1);
+        Duration::from_nanos(steps.min(MAX_STEPS) as u64 * NANOS_PER_STEP)
     }
 
     /// Does whatever work is left. Every call of [`Self::work`] must have returned.
