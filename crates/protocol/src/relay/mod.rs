@@ -361,7 +361,7 @@ impl Relay {
             self.supply.give_way(now, task.part.store);
         }
         let store = task.part.store;
-        let draw = || self.stores.draw_teams(now, sweep.signed.id(), store);
+        let draw = || teams::draw(now, sweep.signed.id(), self.stores.parts_of(store));
         let teams = sweep.teams.entry(store).or_insert_with(draw);
         let (part, budget) = self.stores.part(task.part)?;
         let cx = Context {

@@ -7,13 +7,10 @@ use tallyproof_registry::{AgentId, RelayId, RelayView, SecretKey, StoreId};
 
 use super::budget::Budget;
 use super::elsewhere::Elsewhere;
-use super::teams::{self, Team};
 use crate::{
     Outbox, Time,
     tuning::TUNING,
-    wire::{
-        Freshness, Greeting, KeyVersions, Kind, LinkKey, PartId, Seats, StandIn, SweepId, ToAgent,
-    },
+    wire::{Freshness, Greeting, KeyVersions, Kind, LinkKey, PartId, Seats, StandIn, ToAgent},
 };
 
 /// The copies of a hello that come within this time share one welcome.
@@ -69,7 +66,7 @@ pub struct AgentLink {
     elsewhere: Elsewhere,
     /// How many collectors in a row have not heard it.
     pub lan_misses: u8,
-    /// Whether its last hello said that it knows of [`teams`].
+    /// Whether its last hello said that it knows of teams.
     pub joins_teams: bool,
     /// How much earlier than most of the relay's agents it is to say hello.
     hello_lead: Duration,
@@ -121,9 +118,10 @@ impl Stores {
         self.parts.get_mut(&id).zip(self.budgets.get_mut(&id.store))
     }
 
-    pub fn draw_teams(&self, now: Time, sweep: SweepId, store: StoreId) -> Vec<Team> {
+    /// In order, each with its number.
+    pub fn parts_of(&self, store: StoreId) -> impl Iterator<Item = (u32, &Part)> {
         let parts = self.parts.range(PartId::of(store, 0).0..=PartId::of(store, u32::MAX).0);
-        teams::draw(now, sweep, parts.filter(|it| it.1.is_crowded).map(|it| (it.0.number, it.1)))
+        parts.map(|(id, part)| (id.number, part))
     }
 
     /// The agent's part and seat, and the link to it.

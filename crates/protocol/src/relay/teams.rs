@@ -53,7 +53,7 @@ pub fn draw<'a>(
     let mut hasher = SipHasher13::new();
     hasher.write(&sweep.0);
     let mut segments = BTreeMap::<u32, Vec<(Range<u32>, Hosts)>>::new();
-    for (number, part) in parts {
+    for (number, part) in parts.filter(|it| it.1.is_crowded()) {
         let mut own = BTreeMap::<u32, Hosts>::new();
         for link in part.links().iter().filter(|it| now <= it.hello_due_at) {
             let Some((contact, key)) = link.contact.zip(link.key) else { continue };
