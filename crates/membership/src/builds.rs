@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use tallyproof_api::rollout::BuildCount;
 use tallyproof_facts::releases::{Release, oldest_reader, own_release, release};
 use tallyproof_ledger::{Change, Ledger, Revision, Row, Scan};
+use tallyproof_overlay::Overlay;
 use tallyproof_question::Question;
 use tallyproof_registry::{AgentId, Registry};
 use tallyproof_serving::blocking::run_blocking;
@@ -26,6 +27,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 const MAX_LISTED: usize = 100;
 /// The last release whose agents ask for leave without saying which they are.
 const LAST_UNSAID: Release = [0, 3, 0];
+const READS_BRIEFS: Needed = Needed([0, 3, 1]);
 /// Stands for a version or a platform until the next check-in. As a release, it is older than any.
 const UNKNOWN: &str = "unknown";
 const UNPOISONED: &str = "nothing panics while holding the builds";
@@ -88,6 +90,17 @@ impl Builds {
                 self.older.send_replace(Some(older));
             }
             tokio::time::sleep(LOOK_EVERY.max(9 * began.elapsed()).min(LONGEST_PAUSE)).await;
+        }
+    }
+
+    /// Keeps the sweeper told of the hosts whose agents cannot read a sweep's brief.
+    pub async fn tell_of_old_agents(self: Arc<Self>, overlay: Arc<Overlay>) {
+        let mut older = self.older.subscribe();
+        loop {
+            let all = older.borrow_and_update().clone().unwrap_or_default();
+            let hosts = READS_BRIEFS.lacking(&all).cloned().unwrap_or_default();
+            overlay.tell(|querier, _, _| querier.set_briefs_unread_by(hosts)).await;
+            older.changed().await.expect("its sender is in `self`");
         }
     }
 

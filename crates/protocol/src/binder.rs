@@ -2,14 +2,15 @@
 //! wait for them.
 //!
 //! Only a whole text can be checked. The pages of all links are tried together, and if that shows a
-//! forgery, each link's are tried apart. So a link can spoil only what it brings itself.
+//! forgery, each link's are tried apart. So a link can spoil only what it brings itself. A host can
+//! read either of a sweep's two texts, and takes the first that it can bind.
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use crate::{
     Time,
     tuning::TUNING,
-    wire::{Imprint, Page, Pages, SignedSweep, SweepId, Unbound},
+    wire::{Imprint, Page, Pages, SignedSweep, SweepId, Text, Unbound},
 };
 
 /// Bounds what one link can make a node keep: so many sweeps, each with so many pages and requests.
@@ -28,10 +29,13 @@ pub const FIRST_CLAIM: Duration = Duration::from_millis(400);
 pub struct Binder<L, R> {
     /// Oldest first.
     bundles: Vec<Bundle<L, R>>,
+    reads_briefs: bool,
 }
 
 struct Bundle<L, R> {
+    /// The label of either text.
     id: SweepId,
+    reads_briefs: bool,
     began_at: Time,
     /// It comes with a request.
     sweep: Option<SignedSweep>,
@@ -56,23 +60,27 @@ struct Sheaf<L, R> {
 pub enum Due<L, R> {
     /// The sweep can be read. These requests came for it, by link and oldest first.
     Whole(Box<SignedSweep>, Vec<(L, VecDeque<R>)>),
-    /// This link's latest request is still short of so many pages, and came in so many copies.
-    Short { sweep: SweepId, request: R, pages: usize, copies: usize },
+    /// This link's latest request is still short of so many pages of this text, and came in so many copies.
+    Short { sweep: SweepId, request: R, text: Text, pages: usize, copies: usize },
 }
 
 impl<L, R> Default for Binder<L, R> {
     fn default() -> Self {
-        Self { bundles: Vec::new() }
+        Self { bundles: Vec::new(), reads_briefs: false }
     }
 }
 
 impl<L: Copy + Eq, R: Clone> Binder<L, R> {
+    pub fn for_host() -> Self {
+        Self { reads_briefs: true, ..Self::default() }
+    }
+
     pub fn take(&mut self, now: Time, link: L, page: Page) {
         let (bundle, at) = self.sheaf(now, link, page.sweep);
         let sheaf = &mut bundle.sheaves[at];
         if !bundle.is_whole
-            && sheaf.pages.len() < MAX_PAGES
-            && sheaf.pages.iter().all(|it| it.number != page.number)
+            && sheaf.pages_of(page.sweep).count() < MAX_PAGES
+            && sheaf.pages_of(page.sweep).all(|it| it.number != page.number)
         {
             sheaf.pages.push(page);
             sheaf.began_at.get_or_insert(now);
@@ -108,14 +116,14 @@ impl<L: Copy + Eq, R: Clone> Binder<L, R> {
             return bundle.sweep.clone();
         }
         let whole = bundle.sweep.take();
-        self.bundles.retain(|it| it.id != id);
+        self.bundles.retain(|it| !Text::is_of(it.id, id));
         self.forget_old(now);
         whole
     }
 
     /// Keeps a request that came without its sweep, if pages of that have come.
     pub fn keep(&mut self, (link, id): (L, SweepId), request: R) -> Option<()> {
-        let sheaves = &mut self.bundles.iter_mut().find(|it| it.id == id)?.sheaves;
+        let sheaves = &mut self.bundles.iter_mut().find(|it| Text::is_of(it.id, id))?.sheaves;
         let requests = &mut sheaves.iter_mut().find(|it| it.link == link)?.requests;
         (requests.len() < MAX_REQUESTS).then(|| requests.push_back(request))
     }
@@ -135,8 +143,13 @@ impl<L: Copy + Eq, R: Clone> Binder<L, R> {
         }
         let bundle = &mut self.bundles[at];
         let at = bundle.sheaves.iter().position(|it| it.quiet_at.is_some_and(|due| due <= now))?;
-        let (sweep, held, link) = (bundle.id, bundle.pages_with(at).len(), bundle.sheaves[at].link);
-        let pages = bundle.sweep.as_ref()?.pages_needed().saturating_sub(held).max(1);
+        let (signed, link) = (bundle.sweep.as_ref()?, bundle.sheaves[at].link);
+        // A link that sends the whole text may know of no other.
+        let sends_whole = bundle.sheaves[at].pages_of(signed.id()).next().is_some();
+        let (sweep, text) =
+            (signed.id(), if sends_whole { Text::Whole } else { signed.shortest() });
+        let held = bundle.pages_with(at, text.label(sweep)).len();
+        let pages = signed.imprint_of(text)?.needed().saturating_sub(held).max(1);
         let has_claim = |it: &Sheaf<L, R>| it.began_at.is_some_and(|at| now - at < FIRST_CLAIM);
         let is_claimed = bundle.sheaves.iter().any(|it| it.link != link && has_claim(it));
         let sheaf = &mut bundle.sheaves[at];
@@ -148,7 +161,7 @@ impl<L: Copy + Eq, R: Clone> Binder<L, R> {
             return self.poll(now, is_trusted);
         }
         sheaf.began_at.get_or_insert(now);
-        Some(Due::Short { sweep, request, pages, copies })
+        Some(Due::Short { sweep, request, text, pages, copies })
     }
 
     fn forget_old(&mut self, now: Time) {
@@ -161,17 +174,19 @@ impl<L: Copy + Eq, R: Clone> Binder<L, R> {
 
     fn sheaf(&mut self, now: Time, link: L, id: SweepId) -> (&mut Bundle<L, R>, usize) {
         let has_link = |it: &Bundle<L, R>| it.sheaves.iter().any(|it| it.link == link);
-        let mut others = self.bundles.iter_mut().filter(|it| it.id != id && has_link(it));
+        let mut others =
+            self.bundles.iter_mut().filter(|it| !Text::is_of(it.id, id) && has_link(it));
         if let Some(oldest) = others.next().filter(|_| others.count() + 1 >= MAX_SWEEPS) {
             oldest.sheaves.retain(|it| it.link != link);
         }
         self.forget_old(now);
-        let bundle = match self.bundles.iter().position(|it| it.id == id) {
+        let bundle = match self.bundles.iter().position(|it| Text::is_of(it.id, id)) {
             Some(known) => &mut self.bundles[known],
             None => {
                 let (sweep, is_whole, has_news, sheaves) = Default::default();
                 self.bundles.push_mut(Bundle {
                     id,
+                    reads_briefs: self.reads_briefs,
                     began_at: now,
                     sweep,
                     is_whole,
@@ -189,6 +204,12 @@ impl<L: Copy + Eq, R: Clone> Binder<L, R> {
     }
 }
 
+impl<L, R> Sheaf<L, R> {
+    fn pages_of(&self, label: SweepId) -> impl Iterator<Item = &Page> {
+        self.pages.iter().filter(move |it| it.sweep == label)
+    }
+}
+
 impl<L, R> Bundle<L, R> {
     fn has_requests(&self) -> bool {
         self.sheaves.iter().any(|it| !it.requests.is_empty())
@@ -203,47 +224,59 @@ impl<L, R> Bundle<L, R> {
     }
 
     /// The pages that are tried together with those of this sheaf.
-    fn pages_with(&self, at: usize) -> Vec<&Page> {
+    fn pages_with(&self, at: usize, label: SweepId) -> Vec<&Page> {
         let is_with = |&other: &usize| {
             other == at || !(self.sheaves[at].is_apart || self.sheaves[other].is_apart)
         };
         let sheaves = (0..self.sheaves.len()).filter(is_with);
-        let mut pages = Vec::from_iter(sheaves.flat_map(|it| &self.sheaves[it].pages));
+        let mut pages = Vec::from_iter(sheaves.flat_map(|it| self.sheaves[it].pages_of(label)));
         pages.sort_by_key(|it| it.number);
         pages.dedup_by_key(|it| it.number);
         pages
     }
 
     fn try_to_bind(&mut self) -> Option<()> {
-        let imprint = self.sweep.as_ref()?.imprint()?;
-        let held: usize = self.sheaves.iter().map(|it| it.pages.len()).sum();
-        (!self.is_whole && std::mem::take(&mut self.has_news) && held >= imprint.needed())
+        (self.sweep.is_some() && !self.is_whole && std::mem::take(&mut self.has_news))
             .then_some(())?;
+        let mut texts = [Text::Whole].into_iter().chain(self.reads_briefs.then_some(Text::Brief));
+        let (text, pages) = texts.find_map(|it| Some((it, self.try_text(it)?)))?;
+        self.sweep.as_mut()?.set_pages(text, pages);
+        self.is_whole = true;
+        Some(())
+    }
+
+    fn try_text(&mut self, text: Text) -> Option<Arc<Pages>> {
+        let sweep = self.sweep.as_ref()?;
+        let (imprint, label) = (sweep.imprint_of(text)?, text.label(sweep.id()));
+        let held: usize = self.sheaves.iter().map(|it| it.pages_of(label).count()).sum();
+        (held >= imprint.needed()).then_some(())?;
         let pool = self.sheaves.iter().position(|it| !it.is_apart);
-        let mut whole = pool.and_then(|at| {
-            let outcome = self.bind(imprint, at);
+        let mut bound = pool.and_then(|at| {
+            let outcome = self.bind((text, imprint, label), at);
             if matches!(outcome, Err(Unbound::Forged)) {
                 self.sheaves.iter_mut().for_each(|it| it.is_apart = true);
             }
             outcome.ok()
         });
         for at in 0..self.sheaves.len() {
-            if whole.is_none() && self.sheaves[at].is_apart {
-                match self.bind(imprint, at) {
-                    Ok(pages) => whole = Some(pages),
-                    Err(Unbound::Forged) => self.sheaves[at].pages.clear(),
+            if bound.is_none() && self.sheaves[at].is_apart {
+                match self.bind((text, imprint, label), at) {
+                    Ok(pages) => bound = Some(pages),
+                    Err(Unbound::Forged) => self.sheaves[at].pages.retain(|it| it.sweep != label),
                     Err(Unbound::TooFew) => {}
                 }
             }
         }
-        self.sweep.as_mut()?.set_pages(whole?);
-        self.is_whole = true;
-        Some(())
+        bound
     }
 
-    fn bind(&self, imprint: Imprint, at: usize) -> Result<Arc<Pages>, Unbound> {
-        let pages = self.pages_with(at);
-        match self.sweep.as_ref().and_then(SignedSweep::pages) {
+    fn bind(
+        &self,
+        (text, imprint, label): (Text, Imprint, SweepId),
+        at: usize,
+    ) -> Result<Arc<Pages>, Unbound> {
+        let pages = self.pages_with(at, label);
+        match self.sweep.as_ref().and_then(|it| it.pages_of(text)) {
             _ if pages.len() < imprint.needed() => Err(Unbound::TooFew),
             Some(known) if known.has(&pages) => Ok(Arc::clone(known)),
             _ => imprint.bind(&pages),

@@ -176,6 +176,7 @@ async fn serve<L: Link>(
     let builds = Arc::new(Builds::new(core.ledger()));
     tasks.spawn(builds.clone().save());
     tasks.spawn(builds.clone().follow(core.fleet()));
+    tasks.spawn(builds.clone().tell_of_old_agents(core.overlay()));
     let standing = Arc::new(Standing {
         ledger: core.ledger(),
         fleet: core.fleet(),

@@ -4,43 +4,15 @@
 //! other. When a host is about to compare it with a text that has that fingerprint, the hash is put back
 //! from that text. So every comparison goes by the usual rules, and no spelling is lost.
 
-use std::cell::OnceCell;
 use std::ops::Range;
-use std::sync::Arc;
 
-use crate::error::{Failure, Outcome};
 use crate::installed::VERSIONS;
-use crate::marks::{self, Mark};
-use crate::meter::Meter;
+use crate::marks;
 use crate::operators::Operator;
 use crate::plan::{Goal, Node};
-use crate::spelled::Spelled;
-use crate::spelling::{self, HEX_LENGTHS};
-use crate::value::{List, Literal, Value};
+use crate::stand_ins::{PrintKey, Restored, StandIns, is_digit, is_stand_in, runs};
+use crate::value::Literal;
 use crate::{EvalError, Host, Lists, Question};
-
-/// A stand-in has its fingerprint twice in each run of so many digits. Any that are left over stay.
-pub const HEX_RUN: usize = 32;
-const PRINT_DIGITS: usize = HEX_RUN / 2;
-
-const INEXACT: Failure<'static> =
-    Failure::Incomplete(b"a name or a version is compared with a hash that was not sent whole");
-
-/// Nobody may know it before the question is sent, or they could make a text with a hash's fingerprint.
-#[derive(Clone, Copy, Debug)]
-pub struct PrintKey(pub [u8; 32]);
-
-#[derive(Debug)]
-pub(crate) struct StandIns {
-    key: PrintKey,
-    texts: Vec<String>,
-}
-
-/// What one evaluation has put back, by stand-in.
-pub(crate) struct Restored {
-    stand_ins: Arc<StandIns>,
-    hashes: OnceCell<Box<[OnceCell<Box<Spelled>>]>>,
-}
 
 impl PrintKey {
     /// The expression with a stand-in for each hash that can have one. `None` if none can.
@@ -51,7 +23,8 @@ impl PrintKey {
             expression[..it.start].ends_with(['\'', '"'])
                 && expression[it.end..].starts_with(['\'', '"'])
         };
-        let hashes = all.filter(is_quoted).map(|it| (self.stand_in(&expression[it.clone()]), it));
+        let hashes = all.filter(is_quoted).filter(|it| !is_number(&expression[it.clone()]));
+        let hashes = hashes.map(|it| (self.stand_in(&expression[it.clone()]), it));
         let mut hashes = Vec::from_iter(hashes);
         let with = |hashes: &[(String, Range<usize>)]| {
             let mut text = expression.to_owned();
@@ -85,6 +58,7 @@ impl PrintKey {
             match whole.get(at.clone()).filter(|it| it.bytes().all(|it| is_digit(&it))) {
                 Some(hash)
                     if self.stand_in(hash) == short
+                        && !is_number(hash)
                         && restored.iter().all(|it| it.0 != short || it.1 == hash) =>
                 {
                     expected.replace_range(at, hash);
@@ -93,17 +67,6 @@ impl PrintKey {
             }
         }
         expected == whole
-    }
-
-    fn print(self, digits: &[u8]) -> [u8; PRINT_DIGITS] {
-        let hex = blake3::keyed_hash(&self.0, digits).to_hex();
-        *hex.as_bytes().first_chunk().expect("a digest is longer")
-    }
-
-    fn stand_in(self, hash: &str) -> String {
-        let print = self.print(hash.as_bytes());
-        let (covered, rest) = hash.split_at(hash.len() / HEX_RUN * HEX_RUN);
-        print.into_iter().cycle().take(covered.len()).map(char::from).chain(rest.chars()).collect()
     }
 }
 
@@ -116,130 +79,16 @@ impl Question {
         restored: &mut Vec<String>,
     ) -> Result<bool, EvalError> {
         let (_, mut meter) = self.begin(host, lists);
-        meter.restored =
-            self.stand_ins.clone().map(|stand_ins| Restored { stand_ins, hashes: OnceCell::new() });
+        meter.restored = self.stand_ins.clone().map(Restored::new);
         let verdict = self.evaluate_on(host, lists, &meter);
-        if let Some(hashes) = meter.restored.and_then(|it| it.hashes.into_inner()) {
-            restored.extend(hashes.into_iter().filter_map(|it| Some(it.into_inner()?.text.into())));
-        }
+        meter.restored.inspect(|it| restored.extend(it.all().map(|it| it.text.to_string())));
         verdict
     }
 }
 
-impl Restored {
-    /// The operands of an operator, with the hashes that the other side shows their stand-ins to be.
-    #[inline(never)]
-    pub fn operands<'a>(
-        &'a self,
-        operator: Operator,
-        both: [Value<'a>; 2],
-        meter: &'a Meter,
-    ) -> Outcome<'a, [Value<'a>; 2]> {
-        let [left, right] = both;
-        let is_stand_in = |it| self.position(it).is_some();
-        match (operator, right) {
-            (Operator::In, Value::List(all @ List::Literals(_))) if !is_stand_in(left) => {
-                if all.items().any(is_stand_in) {
-                    self.learn(left)?;
-                }
-                if self.hashes.get().is_none() {
-                    return Ok(both);
-                }
-                let items = meter.allocate(all.len(), Value::Null)?;
-                items.iter_mut().zip(all.items()).for_each(|(to, it)| *to = self.restore(it));
-                return Ok([left, Value::List(List::Built(items))]);
-            }
-            (Operator::In, Value::List(all)) if is_stand_in(left) => {
-                self.learn_until(all, left, meter)?
-            }
-            (Operator::In, Value::Map(all)) if is_stand_in(left) => {
-                self.learn_until(all.keys(), left, meter)?;
-            }
-            (Operator::Equal | Operator::NotEqual, _) if is_stand_in(left) => self.learn(right)?,
-            (Operator::Equal | Operator::NotEqual, _) if is_stand_in(right) => self.learn(left)?,
-            _ => return Ok(both),
-        }
-        Ok(both.map(|it| self.restore(it)))
-    }
-
-    fn position(&self, value: Value<'_>) -> Option<usize> {
-        let text = value.text().filter(|it| is_stand_in(it))?;
-        self.stand_ins.texts.iter().position(|it| it.as_bytes() == text)
-    }
-
-    fn restore<'a>(&'a self, value: Value<'a>) -> Value<'a> {
-        match (value, self.hashes.get().and_then(|all| all[self.position(value)?].get())) {
-            (_, None) => value,
-            (Value::Spelled(_), Some(hash)) => Value::Spelled(hash),
-            (_, Some(hash)) => Value::Text(hash.text.as_bytes()),
-        }
-    }
-
-    /// Goes no further than the search that follows does, which pays for each item.
-    fn learn_until(&self, all: List<'_>, wanted: Value<'_>, meter: &Meter) -> Outcome<'static, ()> {
-        for item in all.items().take(meter.steps_left()) {
-            if self.restore(wanted).text() != wanted.text() {
-                break;
-            }
-            self.learn(item)?;
-        }
-        Ok(())
-    }
-
-    /// Looks for each hash that this value could equal. To try too many does no harm.
-    fn learn(&self, value: Value<'_>) -> Outcome<'static, ()> {
-        let text = match value {
-            Value::Marked(_, mark) if !mark.spells_hashes_out() => return Err(INEXACT),
-            _ => value.text().filter(|it| (HEX_RUN..=spelling::MAX_BYTES).contains(&it.len())),
-        };
-        let Some(text) = text else { return Ok(()) };
-        if text.iter().all(is_digit) {
-            self.try_hash(text);
-            return Ok(());
-        }
-        let text = str::from_utf8(text).unwrap_or_default();
-        spelling::hex_digits(text.trim()).inspect(|it| self.try_hash(it.as_bytes()));
-        if let Value::Marked(_, Mark::Domain) = value {
-            let plain = spelling::refang(text);
-            let name = spelling::domain_in_ascii(&plain).to_ascii_lowercase();
-            runs(name.as_bytes()).for_each(|it| self.try_hash(name[it].as_bytes()));
-        }
-        Ok(())
-    }
-
-    fn try_hash(&self, digits: &[u8]) {
-        let StandIns { key, texts } = &*self.stand_ins;
-        if texts.iter().all(|it| it.len() != digits.len()) {
-            return;
-        }
-        let print = key.print(digits);
-        for (at, text) in texts.iter().enumerate().filter(|it| it.1.as_bytes().starts_with(&print))
-        {
-            let hash = str::from_utf8(digits).unwrap_or_default();
-            if key.stand_in(hash) == *text {
-                let all =
-                    self.hashes.get_or_init(|| texts.iter().map(|_| OnceCell::new()).collect());
-                all[at].get_or_init(|| Spelled::new(hash).into());
-            }
-        }
-    }
-}
-
-fn is_digit(byte: &u8) -> bool {
-    matches!(byte, b'0'..=b'9' | b'a'..=b'f')
-}
-
-/// Where the text has just as many digits in a row as some hash does.
-fn runs(text: &[u8]) -> impl Iterator<Item = Range<usize>> + Clone {
-    let chunks = text.chunk_by(|a, b| is_digit(a) == is_digit(b));
-    let all = chunks.scan(0, |end, it| Some(std::mem::replace(end, *end + it.len())..*end));
-    all.filter(move |it| {
-        it.len() >= HEX_RUN && HEX_LENGTHS.contains(&it.len()) && is_digit(&text[it.start])
-    })
-}
-
-fn is_stand_in(text: &[u8]) -> bool {
-    text.len() >= HEX_RUN && text[..PRINT_DIGITS] == text[PRINT_DIGITS..HEX_RUN]
+/// With enough zeros in front, it may equal a host's number.
+fn is_number(digits: &str) -> bool {
+    marks::number_in(digits.as_bytes()).is_some()
 }
 
 fn stand_ins_in(expression: &str) -> impl Iterator<Item = &str> {
@@ -259,6 +108,7 @@ fn exact_stand_ins<'a>(question: &Question, expression: &'a str) -> Vec<&'a str>
     let is_exact = |text: &&str| {
         let is_it = |it: &&&Literal| it.value().text() == Some(text.as_bytes());
         uses.all.iter().filter(is_it).count() == expression.matches(text).count()
+            && !is_number(text)
             && !uses.inexact.iter().any(|it| is_it(&it))
     };
     stand_ins_in(expression).filter(is_exact).collect()

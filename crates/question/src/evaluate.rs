@@ -1,5 +1,7 @@
 //! Walks a plan over one host's facts.
 
+mod restoring;
+
 use crate::error::{EvalError, Failure, Outcome};
 use crate::fact::FACT_GAPS;
 use crate::functions::Function;

@@ -59,12 +59,12 @@ mod signature_sources;
 mod source_names;
 mod spelled;
 pub mod spelling;
+mod stand_ins;
 mod suggest;
 mod texts;
 mod value;
 mod version;
 
-pub use abridged::{HEX_RUN, PrintKey};
 pub use cause::Cause;
 pub use ecosystem::Ecosystem;
 pub use error::{EvalError, QuestionError};
@@ -79,6 +79,7 @@ pub use partial::Prospect;
 pub use seen::{Container, Covered, Record, Rows, SEEN, SEEN_LISTS};
 pub use shapes::LOCAL_PROTOCOLS;
 pub use signature_sources::SIGNATURE_SOURCES;
+pub use stand_ins::{HEX_RUN, PrintKey};
 pub use suggest::nearest;
 pub use texts::library_names::{BEFORE_CLUES, GO_COMMANDS, GO_LIBRARY, is_surely_named};
 pub use version::{BETWEEN_READINGS, Scheme, UNKNOWN_READING, compare_versions};
@@ -103,7 +104,7 @@ pub struct Question {
     reads_osquery: bool,
     demand: on_demand::Demand,
     /// Only an abridged question has any.
-    stand_ins: Option<std::sync::Arc<abridged::StandIns>>,
+    stand_ins: Option<std::sync::Arc<stand_ins::StandIns>>,
     /// Only a querier needs these two.
     known_lists: KnownLists,
     shared: std::sync::OnceLock<partial::Shared>,

@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 use bumpalo::Bump;
 
 use crate::Host;
-use crate::abridged::Restored;
 use crate::error::{Failure, Outcome};
+use crate::stand_ins::Restored;
 
 /// A step is meant to take 10 ns or so. The `worst_questions` example checks the total.
 pub const MAX_STEPS: usize = 200_000;

@@ -131,7 +131,7 @@ fn a_hash_that_is_used_in_any_other_way_travels_whole_and_no_host_takes_a_stand_
     }
     let mixed = KEY.abridge(&written("value.contains(H) || value == O", SHA)).unwrap();
     assert!(mixed.contains(SHA) && !mixed.contains(OTHER) && KEY.compile(&mixed).is_some());
-    for whole in [SHA.to_uppercase(), SHA[..48].into(), "0".repeat(64)] {
+    for whole in [SHA.to_uppercase(), SHA[..48].into(), "0".repeat(64), format!("{:032}", 7)] {
         assert_eq!(KEY.abridge(&written("value == H", &whole)), None);
     }
 }

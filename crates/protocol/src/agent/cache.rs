@@ -1,11 +1,11 @@
 use std::{cell::RefCell, collections::VecDeque, rc::Rc, sync::Arc};
 
 use bytes::Bytes;
-use tallyproof_question::{EvalError, Host, Question, list::List};
+use tallyproof_question::{EvalError, Host, PrintKey, Question, list::List};
 use tallyproof_registry::PublicKey;
 use tallyproof_sketch::{ListVersion, Serial, Verdict, Verdicts, values::HostValue};
 
-use super::{MAX_OPEN_SWEEPS, keyring::Keyring, values::OwnValue};
+use super::{MAX_OPEN_SWEEPS, keyring::Keyring, unabridged::Unabridged, values::OwnValue};
 use crate::content::{ContentId, Holdings};
 use crate::wire::{Definitions, Errand, Hint, QuestionText, SignedSweep, SweepId};
 
@@ -31,6 +31,8 @@ pub(super) struct OpenedSweep {
     pub signed_by: PublicKey,
     pub texts: Vec<QuestionText>,
     pub hint: Hint,
+    /// Only if some of them are abridged.
+    pub print_key: Option<PrintKey>,
     /// `None` for a question that this release cannot compile. Empty unless agents share the cache:
     /// one that is alone uses each question once, and drops it at once.
     questions: Vec<Option<Question>>,
@@ -74,17 +76,21 @@ impl SweepCache {
         keyring: &Keyring,
     ) -> Option<Rc<OpenedSweep>> {
         let mut cache = self.0.sweeps.borrow_mut();
-        if let Some(known) = cache.iter().rfind(|known| known.signed.bytes == bytes) {
+        let text = whole.and_then(|it| it.sweep.text());
+        let is_same = |it: &SignedSweep| it.bytes == bytes && it.sweep.text() == text;
+        if let Some(known) = cache.iter().rfind(|known| is_same(&known.signed)) {
             let is_readable = keyring.find(&known.signed_by).is_some();
             return (known.signed.id() == id && is_readable).then(|| Rc::clone(known));
         }
         let signed = whole.cloned().or_else(|| SignedSweep::parse(id, bytes))?;
         let keys = keyring.iter().find(|held| signed.is_by(&held.keys.fleet_key))?.keys;
         let (texts, hint) = signed.sweep.decrypt(&keys.question_secret)?;
-        let compile = |text| Question::compile(text).ok();
+        let is_brief = texts.iter().any(|it| it.is_abridged);
+        let print_key = is_brief.then(|| signed.sweep.print_key(&keys.question_secret));
         let shared = if Rc::strong_count(&self.0) > 1 { &texts[..] } else { &[] };
-        let questions = shared.iter().map(|it| compile(it.prompt.wording().expression)).collect();
-        let groupings = texts.iter().map(|it| compile(it.prompt.wording().group_by?)).collect();
+        let questions = shared.iter().map(|it| compile(it, print_key)).collect();
+        let group_by = |it: &QuestionText| Question::compile(it.prompt.wording().group_by?).ok();
+        let groupings = texts.iter().map(group_by).collect();
         // An entry that no agent holds any more has expired.
         cache.retain(|known| Rc::strong_count(known) > 1);
         if cache.len() == MAX_OPEN_SWEEPS {
@@ -95,9 +101,19 @@ impl SweepCache {
             signed_by: keys.fleet_key,
             texts,
             hint,
+            print_key,
             questions,
             groupings,
         }))))
+    }
+}
+
+fn compile(text: &QuestionText, print_key: Option<PrintKey>) -> Option<Question> {
+    let expression = &text.prompt.expression;
+    if text.is_abridged {
+        print_key?.compile(expression)
+    } else {
+        Question::compile(expression).ok()
     }
 }
 
@@ -116,30 +132,33 @@ impl OpenedSweep {
         keyring: &Keyring,
         definitions: Option<&Definitions>,
         may_be_a_clone: bool,
-    ) -> Verdicts {
+    ) -> (Verdicts, Unabridged) {
         let can_do = |text: &QuestionText| match &text.prompt.errand {
             Some(Errand::CheckKey(fleet_key)) => keyring.find(fleet_key).is_some(),
             _ => !text.has_unknown_errand,
         };
-        let verdict = |question: &Option<Question>, text: &QuestionText| {
+        let verdict = |question: &Option<Question>, text: &QuestionText, restored: &mut _| {
             let question = question.as_ref().filter(|_| text.means(definitions) && can_do(text));
             // A check of keys is about this agent, and not about its host.
             let may_deny =
                 !may_be_a_clone || matches!(text.prompt.errand, Some(Errand::CheckKey(_)));
             let since_s = text.prompt.options.since_s;
             let lists = open_lists(&text.prompt.options.lists, |id| content.get(id));
-            match question.map(|it| it.evaluate_with(&it.during(host, since_s), &lists)) {
+            match question
+                .map(|it| it.evaluate_restoring(&it.during(host, since_s), &lists, restored))
+            {
                 Some(Ok(true)) => Verdict::Match,
                 Some(Ok(false)) if may_deny => Verdict::NoMatch,
                 Some(Err(EvalError::MissingList(_))) => Verdict::Lacking,
                 _ => Verdict::Error,
             }
         };
+        let mut restored = Vec::new();
         let verdict_on = |(at, text): (usize, &QuestionText)| match self.questions.get(at) {
-            Some(question) => verdict(question, text),
-            None => verdict(&Question::compile(&text.prompt.expression).ok(), text),
+            Some(question) => verdict(question, text, &mut restored),
+            None => verdict(&compile(text, self.print_key), text, &mut restored),
         };
-        self.texts.iter().enumerate().map(verdict_on).collect()
+        (self.texts.iter().enumerate().map(verdict_on).collect(), Unabridged::new(restored))
     }
 
     /// Hosts that do not match work theirs out too, so that reply times do not reveal who does.

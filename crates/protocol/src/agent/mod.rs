@@ -14,6 +14,7 @@ mod run;
 mod segment;
 mod tunnels;
 mod twins;
+mod unabridged;
 mod uplink;
 mod values;
 
@@ -175,7 +176,7 @@ impl Agent {
             recent: Default::default(),
             open: OpenSweeps::default(),
             evaluated: ReplayWindow::default(),
-            binder: Binder::default(),
+            binder: Binder::for_host(),
             content: Box::default(),
             definitions: None,
             segment: None,
@@ -461,7 +462,9 @@ impl Agent {
             .map_or_else(More::default, |it| it.1);
         let held = more.get(ToAgent::ALREADY_HELD).unwrap_or_default();
         let asker = Asker { stand_in: more.get(ToAgent::STAND_IN), ..asker };
+        let new = self.take_hashes(id, &more);
         self.take_cue(now, (id, frame.sweep), Cue::Ask(asker, request, held), out)
+            .or_else(|| self.testify_to_news(id, asker, (request, new), out))
     }
 
     fn take_cue(
@@ -678,7 +681,7 @@ impl Agent {
             self.collections.retain(|collection| collection.sweep != expired);
         }
         let definitions = self.definitions.as_deref();
-        let verdicts = opened.evaluate(
+        let (verdicts, unabridged) = opened.evaluate(
             (&self.host, &self.content),
             &self.keyring,
             definitions,
@@ -695,6 +698,7 @@ impl Agent {
             values,
             polls,
             signed,
+            unabridged,
             receipts,
             witnesses,
             texts,
@@ -761,8 +765,7 @@ impl Agent {
         let fingerprint =
             values.iter().find(|it| it.query == query).map(|it| it.fingerprint).unwrap_or_default();
         let opening = Opening::new(&self.keys(open)?.keys.agent_secret, &digest, verdict);
-        let seal = Opening { fingerprint, ..opening }
-            .seal(opened.texts[usize::from(query)].prompt.wording());
+        let seal = Opening { fingerprint, ..opening }.seal(open.wording(query)?);
         Some(Witness::sign(&self.key, &digest, self.credentials.agent, seal))
     }
 

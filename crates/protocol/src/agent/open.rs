@@ -7,10 +7,18 @@ use std::{
 };
 
 use smallvec::SmallVec;
-use tallyproof_sketch::{Verdicts, Witness};
+use tallyproof_sketch::{Verdicts, Witness, Wording};
 
-use super::{MAX_OPEN_SWEEPS, SLOTS, allowance::Allowance, cache::OpenedSweep, values::OwnValue};
-use crate::{Time, replay_window::least_needed, tuning::TUNING, wire::SweepId};
+use super::{
+    MAX_OPEN_SWEEPS, SLOTS, allowance::Allowance, cache::OpenedSweep, unabridged::Unabridged,
+    values::OwnValue,
+};
+use crate::{
+    Time,
+    replay_window::least_needed,
+    tuning::TUNING,
+    wire::{SweepId, Text},
+};
 
 /// As many as a busy fleet has open.
 const USUAL_OPEN_SWEEPS: usize = 14;
@@ -27,10 +35,24 @@ pub struct OpenSweep {
     pub polls: [u64; SLOTS],
     /// What it has signed, by query. Each of its relays asks for the same witness.
     pub signed: Vec<(u8, Witness)>,
+    pub unabridged: Unabridged,
     /// By slot.
     pub receipts: [Allowance; SLOTS],
     pub witnesses: [Allowance; SLOTS],
     pub texts: [Allowance; SLOTS],
+}
+
+impl OpenSweep {
+    /// What a witness signs. `None` while it has only the question's brief.
+    pub fn wording(&self, query: u8) -> Option<Wording<'_>> {
+        let text = self.opened.texts.get(usize::from(query))?;
+        let whole = if text.is_abridged {
+            self.unabridged.expression(query)?
+        } else {
+            &text.prompt.expression
+        };
+        Some(text.prompt.options.wording(whole))
+    }
 }
 
 /// Oldest first.
@@ -44,6 +66,11 @@ pub struct OpenSweeps {
 impl OpenSweeps {
     pub fn position(&self, id: SweepId) -> Option<usize> {
         self.heads.iter().rposition(|it| it.0 == id)
+    }
+
+    /// Whether pages with this label are of a sweep that has been read.
+    pub fn has_read(&self, label: SweepId) -> bool {
+        self.heads.iter().rev().any(|it| Text::is_of(label, it.0))
     }
 
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &OpenSweep> {

@@ -2,6 +2,7 @@
 //! and after a restart it is learned again within a sweep or two.
 
 mod account;
+mod briefs;
 mod lately;
 mod lessons;
 
@@ -95,6 +96,7 @@ pub struct FleetState {
     pub limits: Limits,
     pub overload: Overload,
     pub form: Form,
+    briefs: briefs::Briefs,
     pub droppers: Droppers,
     pub changed_paths: ChangedPaths,
     pub forgers: Forgers,

@@ -11,7 +11,12 @@ use tallyproof_registry::{AgentId, MAX_PATHS, RelayId, RelayView, SecretKey};
 use tallyproof_sketch::{Fingerprint, QueryMask};
 
 use super::{
-    budget::Budget, paging::Paging, receipts::Receipts, stores::Part, teams::Team, texts::Texts,
+    budget::Budget,
+    paging::{self, Paging},
+    receipts::Receipts,
+    stores::Part,
+    teams::Team,
+    texts::Texts,
     witnesses::Witnesses,
 };
 use crate::{
@@ -558,24 +563,21 @@ impl Job {
         // A host that is asked for anything else has sent a receipt, so it has the sweep.
         let sweep = if let Goods::Receipts(_) = self.goods { &cx.sweep.bytes[..] } else { &[] };
         let (relays, all) = (usize::from(self.turn.of).clamp(1, MAX_PATHS), usize::from(copies));
-        cx.budget.spend(
-            cx.now,
-            relays,
-            pages + all * (OVERHEAD_BYTES + sweep.len()),
-            all * reply_bytes,
-        );
+        let (datagrams, hashes) = paging::extensions(request, held, cx.sweep);
+        let bytes = datagrams.len() * (OVERHEAD_BYTES + sweep.len()) + hashes;
+        cx.budget.spend(cx.now, relays, pages + all * bytes, all * reply_bytes);
         let stamp = Stamp { is_counted: is_counted && self.passes.tries == 1, ..Stamp::at(cx.now) };
         if stamp.is_counted {
             cx.budget.loss.ask(cx.now, copies, cx.budget.round_trip() * 3 / 2);
         }
         let message =
             ToAgent::Ask { relay: cx.relay, sweep: cx.sweep.id(), stamp, copies, request };
-        let more =
-            More::default().with_any(ToAgent::ALREADY_HELD, Some(held).filter(|it| !it.is_empty()));
-        let more = more.with_any(ToAgent::STAND_IN, stand_in);
-        out.write(address, copies, |buffer| {
-            key.write_with(buffer, (Kind::ToAgent, agent.0), (&message, &more), sweep);
-        });
+        for more in datagrams {
+            let more = more.with_any(ToAgent::STAND_IN, stand_in);
+            out.write(address, copies, |buffer| {
+                key.write_with(buffer, (Kind::ToAgent, agent.0), (&message, &more), sweep);
+            });
+        }
         Some(())
     }
 }

@@ -1,5 +1,6 @@
 //! How many questions one sweep takes.
 
+use tallyproof_question::HEX_RUN;
 use tallyproof_sketch::{Fingerprints, Verdicts};
 
 use super::{
@@ -107,7 +108,7 @@ impl<'a> Fill<'a> {
     /// to a third.
     pub fn weight(prompt: &Prompt) -> usize {
         let runs = prompt.expression.as_bytes().split(|it| !it.is_ascii_hexdigit());
-        let hex: usize = runs.map(<[u8]>::len).filter(|&it| it >= questions::HEX_RUN).sum();
+        let hex: usize = runs.map(<[u8]>::len).filter(|&it| it >= HEX_RUN).sum();
         hex / 2 + (questions::most_bytes(prompt) - hex).div_ceil(3)
     }
 }

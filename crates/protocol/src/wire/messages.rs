@@ -405,6 +405,8 @@ pub struct Readings {
 impl ToAgent {
     /// The extension of a request for witnesses that has the queries whose witnesses have come.
     pub const ALREADY_HELD: u8 = 1;
+    /// The one that has those queries' [`Hashes`](super::Hashes), if the sweep has a brief.
+    pub const HASHES: u8 = 3;
 
     /// The extension of a request to collect that has a [`StandIn`].
     pub const STAND_IN: u8 = 2;

@@ -30,7 +30,7 @@ pub use messages::{
     Turn, Up, WITNESSES_PER_REPORT, WitnessRequest, Work, split_requests, witnesses_per_report,
 };
 pub use moved::MovedStore;
-pub use pages::{Imprint, Page, Pages, Unbound};
+pub use pages::{BriefImprint, Hashes, Imprint, Page, Pages, Text, Unbound};
 pub use prompt::{Errand, Prompt};
 pub use questions::{Contents, MAX_PACKED_BYTES, QuestionText};
 pub use rounds::MAX_TAKEOVERS;

@@ -4,6 +4,8 @@
 //! together nearly always give it back. So a sender need not know which ones were lost, and the pages of
 //! different senders add up. The signed sweep has the text's digest.
 
+mod brief;
+
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use raptorq::{
@@ -14,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use tallyproof_registry::Bytes;
 use tallyproof_sketch::Digest;
 
+pub use self::brief::{BriefImprint, Hashes, Text};
 use super::{Form, SweepId};
 
 /// Leaves a datagram room for the other fields.
@@ -24,6 +27,7 @@ const CHECKED: usize = 128;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Page {
+    /// The [label](super::Text::label) of one of a sweep's texts.
     pub sweep: SweepId,
     /// Counts the code's repair symbols. The text itself is never sent.
     pub number: u16,
@@ -82,6 +86,10 @@ impl Imprint {
 
     pub(super) fn is_sound(self) -> bool {
         (1..=Self::MAX_BYTES).contains(&(self.bytes as usize))
+    }
+
+    pub(super) fn bytes(self) -> usize {
+        self.bytes as usize
     }
 
     /// The fewest pages that give the text.

@@ -6,8 +6,9 @@
 
 use miniz_oxide::{deflate::compress_to_vec, inflate::decompress_to_vec_with_limit};
 use serde::{Deserialize, Serialize};
+use tallyproof_question::{HEX_RUN, PrintKey};
 use tallyproof_registry::Bytes;
-use tallyproof_sketch::{AskOptions, Fingerprints, ListVersion};
+use tallyproof_sketch::{AskOptions, Fingerprints, ListVersion, QueryMask};
 
 use super::{
     Form, More, Prompt,
@@ -24,9 +25,6 @@ pub const MAX_PACKED_BYTES: usize = 928;
 /// The most that the hint, the lengths, DEFLATE and the padding add to the questions.
 pub const FIXED_BYTES: usize = 128;
 
-/// So many hex digits in a row are taken for a hash.
-pub const HEX_RUN: usize = 32;
-
 /// These follow each question, and come before a list's name. UTF-8 has neither,
 /// and they compress better than lengths would.
 const END: u8 = 0xff;
@@ -35,13 +33,33 @@ const LIST: u8 = 0xfd;
 /// In a paged sweep, this stands for the next [`HEX_RUN`] digits of the hashes.
 const HEX: u8 = 0xfe;
 
+/// In a brief, these stand for half as many twice over, and for the same digits as last time.
+const TWICE: u8 = 0xfc;
+const AGAIN: u8 = 0xfb;
+
 /// The extension that has each [`GroupBy`]. An agent that skips it answers the plain question.
 const GROUP_BY: u8 = 1;
 
 /// The extension that has the hashes as bytes, in DEFLATE in case questions share some.
 const HASHES: u8 = 2;
 
+/// The extension of a brief that says which questions are abridged.
+const ABRIDGED: u8 = 3;
+
 const BEST_COMPRESSION: u8 = 9;
+
+/// For each abridged query, where its hashes are in the whole text.
+pub type Places = Vec<(u8, std::ops::Range<u16>)>;
+
+/// How a text is packed.
+#[derive(Clone, Copy)]
+enum Packing {
+    Plain,
+    Paged,
+    /// Its hashes are not compressed, so that relays can cut each query's out.
+    BeforeBrief,
+    Brief(QueryMask),
+}
 
 /// All that a sweep tells the agents, and hides from the relays.
 #[derive(Clone, Copy)]
@@ -91,6 +109,8 @@ pub struct QuestionText {
     pub prompt: Prompt,
     /// Whether its errand is of a later release.
     pub has_unknown_errand: bool,
+    /// Whether its expression has stand-ins for hashes.
+    pub is_abridged: bool,
     /// For its `where` and its `group_by`, if they may read indicators.
     tags: [Option<Tag>; 2],
 }
@@ -113,7 +133,8 @@ pub fn fit_plainly(prompts: &[&Prompt]) -> bool {
     prompts.len() <= Form::Plain.max_queries()
         && grouped(prompts) <= Fingerprints::MAX
         && text(prompts).len() <= Form::Plain.max_text_bytes()
-        && pack(prompts, Hint::LONGEST, |_| Tag::default(), Form::Plain).len() <= MAX_PACKED_BYTES
+        && pack(prompts, Hint::LONGEST, |_| Tag::default(), Packing::Plain).len()
+            <= MAX_PACKED_BYTES
 }
 
 /// No fewer than a prompt takes uncompressed, with its separators, tags and positions.
@@ -127,10 +148,46 @@ pub fn grouped(prompts: &[&Prompt]) -> usize {
 }
 
 pub fn encode(Contents { prompts, hint, definitions }: Contents<'_>, form: Form) -> Vec<u8> {
-    pack(prompts, hint, |text| definitions.tag(text), form)
+    let packing = if form == Form::Plain { Packing::Plain } else { Packing::Paged };
+    pack(prompts, hint, |text| definitions.tag(text), packing)
 }
 
-fn pack(prompts: &[&Prompt], hint: Hint, tag: impl Fn(&str) -> Tag, form: Form) -> Vec<u8> {
+/// The whole text, the brief, and where the first has the hashes that the second lacks. `None` if no question
+/// can be abridged.
+pub fn encode_with_brief(
+    contents: Contents<'_>,
+    key: PrintKey,
+) -> Option<(Vec<u8>, Vec<u8>, Places)> {
+    let Contents { prompts, hint, definitions } = contents;
+    let abridge = |it: &&Prompt| {
+        let expression = it.errand.is_none().then(|| key.abridge(&it.expression))??;
+        Some(Prompt::new(expression, it.options.clone()))
+    };
+    let short = Vec::from_iter(prompts.iter().map(abridge));
+    let abridged: QueryMask =
+        (0..=u8::MAX).zip(&short).filter(|it| it.1.is_some()).map(|it| it.0).collect();
+    (!abridged.is_empty()).then_some(())?;
+    let short = Vec::from_iter(short.iter().zip(prompts).map(|it| it.0.as_ref().unwrap_or(it.1)));
+    let tag = |text: &str| definitions.tag(text);
+    let whole = pack(prompts, hint, tag, Packing::BeforeBrief);
+    let hashes = |text: &[u8]| take_out_hashes(text, false).1;
+    let all = hashes(&text(prompts));
+    let mut at = whole.windows(all.len()).position(|it| it == all)?;
+    let mut places = Places::new();
+    for (query, prompt) in (0..=u8::MAX).zip(prompts) {
+        let end = (at + hashes(prompt.expression.as_bytes()).len()).try_into().ok()?;
+        places.extend(abridged.contains(query).then_some((query, at as u16..end)));
+        at += hashes(&text(&[prompt])).len();
+    }
+    Some((whole, pack(&short, hint, tag, Packing::Brief(abridged)), places))
+}
+
+/// The expression that has these hashes where the abridged one has any.
+pub fn unabridge(abridged: &str, hashes: &[u8]) -> Option<String> {
+    String::from_utf8(put_back_hashes(&take_out_hashes(abridged.as_bytes(), false).0, hashes)?).ok()
+}
+
+fn pack(prompts: &[&Prompt], hint: Hint, tag: impl Fn(&str) -> Tag, packing: Packing) -> Vec<u8> {
     let errand =
         |(at, it): (u8, &&Prompt)| Some((at, postcard::to_stdvec(it.errand.as_ref()?).ok()?));
     let tag_of = |text: &str| has_tag(text).then(|| tag(text));
@@ -138,12 +195,14 @@ fn pack(prompts: &[&Prompt], hint: Hint, tag: impl Fn(&str) -> Tag, form: Form) 
         it.options.asked_group_by().map(|text| GroupBy { query, text, tag: tag_of(text) })
     }));
     let more = More::default().with_any(GROUP_BY, Some(group_by).filter(|it| !it.is_empty()));
-    let (text, hashes) = match form {
-        Form::Plain => (text(prompts), Vec::new()),
-        Form::Paged => take_out_hashes(&text(prompts)),
+    let abridged = if let Packing::Brief(it) = packing { Some(it) } else { None };
+    let (text, hashes) = match packing {
+        Packing::Plain => (text(prompts), Vec::new()),
+        _ => take_out_hashes(&text(prompts), abridged.is_some()),
     };
-    let hashes = (!hashes.is_empty()).then(|| compress_to_vec(&hashes, BEST_COMPRESSION));
-    let more = more.with_any(HASHES, hashes);
+    let level = if let Packing::BeforeBrief = packing { 0 } else { BEST_COMPRESSION };
+    let hashes = (!hashes.is_empty()).then(|| compress_to_vec(&hashes, level));
+    let more = more.with_any(HASHES, hashes).with_any(ABRIDGED, abridged);
     let packed = Packed {
         hint,
         deflated: compress_to_vec(&text, BEST_COMPRESSION),
@@ -163,7 +222,8 @@ pub fn decode(bytes: &[u8], form: Form) -> Option<(Vec<QuestionText>, Hint)> {
     let hashes = more.get(HASHES).map_or(Some(Vec::new()), inflate)?;
     let text = put_back_hashes(&inflate(&deflated)?, &hashes)?;
     (text.len() <= form.max_text_bytes()).then_some(())?;
-    let mut tags = tags.into_iter();
+    let (mut tags, abridged) =
+        (tags.into_iter(), more.get::<QueryMask>(ABRIDGED).unwrap_or_default());
     let question = |(at, bytes): (usize, &[u8])| {
         let mut names = bytes.split(|&it| it == LIST);
         let expression = String::from_utf8(names.next()?.into()).ok()?;
@@ -189,7 +249,8 @@ pub fn decode(bytes: &[u8], form: Form) -> Option<(Vec<QuestionText>, Hint)> {
         let tag = has_tag(&expression).then(|| tags.next()).flatten();
         let prompt = Prompt { expression, options, errand };
         let tags = [tag, group_by.and_then(|it| it.tag)];
-        Some(QuestionText { prompt, has_unknown_errand, tags })
+        let is_abridged = abridged.contains(at.try_into().ok()?);
+        Some(QuestionText { prompt, has_unknown_errand, is_abridged, tags })
     };
     let questions = text.strip_suffix(&[END])?.split(|&it| it == END).enumerate().map(question);
     Some((questions.collect::<Option<_>>()?, hint))
@@ -209,23 +270,37 @@ fn text(prompts: &[&Prompt]) -> Vec<u8> {
 }
 
 /// DEFLATE alone takes over a tenth more for them.
-fn take_out_hashes(mut text: &[u8]) -> (Vec<u8>, Vec<u8>) {
-    let (mut words, mut hashes) = (Vec::new(), Vec::new());
+fn take_out_hashes(mut text: &[u8], is_brief: bool) -> (Vec<u8>, Vec<u8>) {
+    let (mut words, mut hashes, mut last) = (Vec::new(), Vec::new(), &[][..]);
     let is_digit = |it: &u8| matches!(it, b'0'..=b'9' | b'a'..=b'f');
     while let Some(&next) = text.first() {
         let run = text.get(..HEX_RUN).filter(|it| it.iter().all(is_digit));
-        hashes.extend(run.and_then(|it| hex::decode(it).ok()).unwrap_or_default());
-        words.push(run.map_or(next, |_| HEX));
-        text = &text[run.map_or(1, <[u8]>::len)..];
+        let (word, digits) = match run.map(|it| (it, it.split_at(HEX_RUN / 2))) {
+            None => (next, &[][..]),
+            Some((run, _)) if is_brief && run == last => (AGAIN, &[][..]),
+            Some((_, (first, second))) if is_brief && first == second => (TWICE, first),
+            Some((run, _)) => (HEX, run),
+        };
+        hashes.extend(hex::decode(digits).unwrap_or_default());
+        words.push(word);
+        (last, text) = (run.unwrap_or(last), &text[run.map_or(1, <[u8]>::len)..]);
     }
     (words, hashes)
 }
 
-fn put_back_hashes(words: &[u8], hashes: &[u8]) -> Option<Vec<u8>> {
-    let (mut words, mut hashes) = (words.split(|&it| it == HEX), hashes.chunks(HEX_RUN / 2));
-    let mut text = words.next()?.to_vec();
-    for next in words {
-        text.extend(hex::encode(hashes.next()?).bytes().chain(next.iter().copied()));
+fn put_back_hashes(words: &[u8], mut hashes: &[u8]) -> Option<Vec<u8>> {
+    let (mut text, mut run) = (Vec::new(), String::new());
+    for &word in words {
+        match word {
+            HEX => run = hex::encode(hashes.split_off(..HEX_RUN / 2)?),
+            TWICE => run = hex::encode(hashes.split_off(..HEX_RUN / 4)?).repeat(2),
+            AGAIN => {}
+            _ => {
+                text.push(word);
+                continue;
+            }
+        }
+        text.extend(run.bytes());
     }
     Some(text)
 }
@@ -253,7 +328,8 @@ mod tests {
             prompt(Some("y in lists.b"), Some(0), vec![list("a", 253), list("b", 254)]),
             prompt(Some("y"), Some(604_800), vec![]),
         ];
-        let bytes = pack(&prompts.each_ref(), Default::default(), |_| Tag::default(), Form::Plain);
+        let bytes =
+            pack(&prompts.each_ref(), Default::default(), |_| Tag::default(), Packing::Plain);
         assert!(decode(&bytes, Form::Plain).unwrap().0.into_iter().map(|it| it.prompt).eq(prompts));
     }
 
@@ -266,7 +342,7 @@ mod tests {
         ];
         let plain = grouped.each_ref().map(|it| Prompt::from(&*it.expression));
         let [grouped, plain] = [grouped, plain].map(|all| {
-            pack(&all.each_ref(), Hint::default(), |it| [it.len() as u8; 4], Form::Plain)
+            pack(&all.each_ref(), Hint::default(), |it| [it.len() as u8; 4], Packing::Plain)
         });
         let tags =
             Vec::from_iter(decode(&grouped, Form::Plain).unwrap().0.iter().map(|it| it.tags));
@@ -280,7 +356,7 @@ mod tests {
     fn an_errand_of_a_later_release_spoils_only_its_own_question() {
         let errand = Prompt::with_errand("true", crate::Errand::Why([0; 16]));
         let prompts = [&errand, &errand, &"true // why".into()];
-        let bytes = pack(&prompts, Hint::default(), |_| Tag::default(), Form::Plain);
+        let bytes = pack(&prompts, Hint::default(), |_| Tag::default(), Packing::Plain);
         let mut packed: Packed = postcard::from_bytes(&bytes).unwrap();
         packed.errands[0].1 = vec![100, 1, 2];
         let (texts, _) =

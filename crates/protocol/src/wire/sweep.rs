@@ -3,16 +3,21 @@ use std::{
     sync::Arc,
 };
 
-use chacha20::{ChaCha20, KeyIvInit, cipher::StreamCipher};
+use chacha20::{
+    ChaCha20, KeyIvInit,
+    cipher::{StreamCipher, StreamCipherSeek},
+};
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
+use tallyproof_question::PrintKey;
 use tallyproof_registry::{Bytes, PublicKey, Registry, Secret, SecretKey};
 use tallyproof_sketch::{
-    Ciphertext, Digest, Fingerprint, Fingerprints, Query, Report, Serial, Verdicts,
+    Ciphertext, Digest, Fingerprint, Fingerprints, Query, QueryMask, Report, Serial, Verdicts,
 };
 
 use super::{
-    Contents, Form, Hint, Imprint, More, MovedStore, Page, Pages, Prompt, QuestionText, questions,
+    BriefImprint, Contents, Form, Hashes, Hint, Imprint, More, MovedStore, Page, Pages, Prompt,
+    QuestionText, Text, questions,
 };
 
 const DOMAIN: &[u8] = b"tallyproof sweep v5";
@@ -21,6 +26,16 @@ const DOMAIN: &[u8] = b"tallyproof sweep v5";
 const EXTENT: u8 = 1;
 const GROUPED: u8 = 2;
 const IMPRINT: u8 = 3;
+const BRIEF: u8 = 4;
+
+/// What a sweep's key encrypts. Each has a keystream of its own.
+#[derive(Clone, Copy)]
+enum Stream {
+    Plain,
+    Whole,
+    Brief,
+    PrintKey,
+}
 
 /// A nonce starts with a date, which only agents of earlier releases read. See journal/handover.md.
 const DATE_BYTES: usize = size_of::<u32>();
@@ -54,11 +69,31 @@ pub struct Sweep {
     pub paged: Option<Paged>,
 }
 
-/// The questions of a sweep that has no room for them. Only the imprint travels with it, in an extension.
+/// The questions of a sweep that has no room for them. Only the imprints travel with it, in extensions.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Paged {
     imprint: Imprint,
-    pages: Option<Arc<Pages>>,
+    brief: Option<BriefImprint>,
+    /// By [`Text`]. Whoever has the whole has the brief too.
+    pages: [Option<Arc<Pages>>; 2],
+}
+
+impl Paged {
+    fn set_pages(&mut self, text: Text, pages: Arc<Pages>) {
+        self.pages = match text {
+            Text::Whole => {
+                let known = self.pages[1].take();
+                [Some(pages.clone()), known.or_else(|| self.brief?.pages_in(&pages))]
+            }
+            Text::Brief => [None, Some(pages)],
+        };
+    }
+
+    fn of(whole: Arc<Pages>, brief: Option<BriefImprint>) -> Self {
+        let mut paged = Self { imprint: whole.imprint(), brief, pages: [None, None] };
+        paged.set_pages(Text::Whole, whole);
+        paged
+    }
 }
 
 /// How many hosts and relays a sweep's registry has IDs for. Relays may hold a later version, or one that
@@ -117,19 +152,51 @@ impl Sweep {
             paged: None,
         };
         let seal = |contents: Contents<'_>, form| {
-            sweep.apply_keystream(question_secret, questions::encode(contents, form), form)
+            let stream = if form == Form::Plain { Stream::Plain } else { Stream::Whole };
+            sweep.apply_keystream(question_secret, questions::encode(contents, form), (stream, 0))
         };
         (sweep.questions, sweep.paged) = if Self::can_carry(contents.prompts) {
             (seal(contents, Form::Plain), None)
         } else {
             let pages = Pages::new(sweep.queries, seal(contents, Form::Paged));
             let unreadable = Contents { prompts: &[&Prompt::default()], ..contents };
-            (
-                seal(unreadable, Form::Plain),
-                Some(Paged { imprint: pages.imprint(), pages: Some(pages) }),
-            )
+            (seal(unreadable, Form::Plain), Some(Paged::of(pages, None)))
         };
         sweep
+    }
+
+    /// Whether its text takes several pages.
+    pub fn is_long(&self) -> bool {
+        self.paged.as_ref().is_some_and(|it| it.imprint.needed() > 1)
+    }
+
+    /// Gives a paged sweep of these contents a brief, if that would save a third of the text.
+    pub fn add_brief(&mut self, contents: Contents<'_>, secret: &Secret) -> Option<()> {
+        let (whole, brief, places) =
+            questions::encode_with_brief(contents, self.print_key(secret))?;
+        (3 * brief.len() <= 2 * self.paged.as_ref()?.imprint.bytes()).then_some(())?;
+        let whole = self.apply_keystream(secret, whole, (Stream::Whole, 0));
+        let brief = self.apply_keystream(secret, brief, (Stream::Brief, 0));
+        let (brief, all) = BriefImprint::bind(self.queries, (whole, brief), &places)?;
+        self.paged = Some(Paged::of(all, Some(brief)));
+        Some(())
+    }
+
+    pub fn print_key(&self, secret: &Secret) -> PrintKey {
+        let key = self.apply_keystream(secret, vec![0; 32], (Stream::PrintKey, 0));
+        PrintKey(key.try_into().expect("it is as long as the zeros"))
+    }
+
+    /// What an abridged expression becomes with these hashes. They may be forged.
+    pub fn unabridge(&self, abridged: &str, hashes: Hashes, secret: &Secret) -> Option<String> {
+        let clear = self.apply_keystream(secret, hashes.bytes, (Stream::Whole, hashes.at));
+        questions::unabridge(abridged, &clear)
+    }
+
+    /// The fullest text that it has the pages of.
+    pub fn text(&self) -> Option<Text> {
+        let pages = &self.paged.as_ref()?.pages;
+        [Text::Whole, Text::Brief].into_iter().find(|&it| pages[it as usize].is_some())
     }
 
     pub fn nonce(began_s: u32, random: [u8; 16]) -> Bytes<16> {
@@ -168,23 +235,28 @@ impl Sweep {
     }
 
     pub fn decrypt(&self, question_secret: &Secret) -> Option<(Vec<QuestionText>, Hint)> {
-        let sealed = match &self.paged {
-            Some(paged) => paged.pages.as_ref()?.text(),
-            None => &self.questions,
+        let (sealed, stream) = match &self.paged {
+            None => (&self.questions[..], Stream::Plain),
+            Some(Paged { pages: [Some(whole), _], .. }) => (whole.text(), Stream::Whole),
+            Some(Paged { pages: [None, brief], .. }) => (brief.as_ref()?.text(), Stream::Brief),
         };
-        questions::decode(
-            &self.apply_keystream(question_secret, sealed.into(), self.form()),
-            self.form(),
-        )
-        .filter(|(all, _)| all.len() == self.queries())
+        let clear = self.apply_keystream(question_secret, sealed.into(), (stream, 0));
+        questions::decode(&clear, self.form()).filter(|(all, _)| all.len() == self.queries())
     }
 
-    /// Each sweep has a key of its own, so the cipher's nonce need only tell its two texts apart.
-    fn apply_keystream(&self, secret: &Secret, mut bytes: Vec<u8>, form: Form) -> Vec<u8> {
+    /// Each sweep has a key of its own, so the cipher's nonce need only tell its streams apart.
+    fn apply_keystream(
+        &self,
+        secret: &Secret,
+        mut bytes: Vec<u8>,
+        (stream, at): (Stream, u16),
+    ) -> Vec<u8> {
         let unique =
             postcard::to_stdvec(&(self.serial, self.nonce)).expect("numbers always encode");
         let key: [u8; 32] = blake3::keyed_hash(&secret.0, &unique).into();
-        ChaCha20::new(&key.into(), &[form as u8; 12].into()).apply_keystream(&mut bytes);
+        let mut cipher = ChaCha20::new(&key.into(), &[stream as u8; 12].into());
+        cipher.seek(u32::from(at));
+        cipher.apply_keystream(&mut bytes);
         bytes
     }
 
@@ -202,6 +274,7 @@ impl Sweep {
         let grouped = Some(self.grouped).filter(|&it| it > 0);
         let more = More::default().with_any(EXTENT, extent).with_any(GROUPED, grouped);
         let more = more.with_any(IMPRINT, self.paged.as_ref().map(|it| it.imprint));
+        let more = more.with_any(BRIEF, self.paged.as_ref().and_then(|it| it.brief));
         let sent = Self { queries: self.plain_queries(), ..self.clone() };
         let bytes = match more.0.is_empty() {
             true => postcard::to_stdvec(&sent),
@@ -218,10 +291,11 @@ impl SignedSweep {
     pub fn parse(id: SweepId, bytes: &[u8]) -> Option<Self> {
         let (sweep, more) = More::after(bytes.split_last_chunk::<64>()?.0)?;
         let imprint = more.get::<Imprint>(IMPRINT);
+        let brief = more.get::<BriefImprint>(BRIEF).filter(|it| it.imprint.is_sound());
         let sweep: Sweep = Sweep { grouped: more.get(GROUPED).unwrap_or(0), ..sweep };
         let sweep = Sweep {
             queries: imprint.map_or(sweep.queries, |it| it.queries),
-            paged: imprint.map(|imprint| Paged { imprint, pages: None }),
+            paged: imprint.map(|imprint| Paged { imprint, brief, pages: [None, None] }),
             ..sweep
         };
         let fits = imprint.map_or(sweep.queries() <= Verdicts::FIRST, Imprint::is_sound)
@@ -241,37 +315,69 @@ impl SignedSweep {
         let (bytes, text): (&[u8], Vec<u8>) = postcard::from_bytes(copy).ok()?;
         let mut signed = Self::parse(id, bytes)?;
         if let Some(imprint) = signed.imprint() {
-            signed.set_pages(imprint.check(text)?);
+            signed.set_pages(Text::Whole, imprint.check(text)?);
         }
         Some(signed)
     }
 
-    /// `None` for a plain sweep.
+    /// That of the whole text. `None` for a plain sweep.
     pub fn imprint(&self) -> Option<Imprint> {
-        self.sweep.paged.as_ref().map(|it| it.imprint)
+        self.imprint_of(Text::Whole)
+    }
+
+    pub fn imprint_of(&self, text: Text) -> Option<Imprint> {
+        let paged = self.sweep.paged.as_ref()?;
+        if text == Text::Whole { Some(paged.imprint) } else { Some(paged.brief?.imprint) }
+    }
+
+    /// The text that hosts are sent, unless they ask for the other.
+    pub fn shortest(&self) -> Text {
+        if self.imprint_of(Text::Brief).is_some() { Text::Brief } else { Text::Whole }
     }
 
     pub fn pages(&self) -> Option<&Arc<Pages>> {
-        self.sweep.paged.as_ref()?.pages.as_ref()
+        self.pages_of(Text::Whole)
     }
 
-    pub(crate) fn set_pages(&mut self, pages: Arc<Pages>) {
-        self.sweep.paged = Some(Paged { imprint: pages.imprint(), pages: Some(pages) });
+    pub fn pages_of(&self, text: Text) -> Option<&Arc<Pages>> {
+        self.sweep.paged.as_ref()?.pages[text as usize].as_ref()
     }
 
-    /// The fewest pages with which it can be read.
+    pub(crate) fn set_pages(&mut self, text: Text, pages: Arc<Pages>) {
+        self.sweep.paged.as_mut().map(|it| it.set_pages(text, pages)).unwrap_or_default()
+    }
+
+    /// The fewest pages that give the whole text.
     pub fn pages_needed(&self) -> usize {
         self.imprint().map_or(0, Imprint::needed)
     }
 
-    /// So many of its pages, if it has any. Another `lot` nearly always draws others.
     pub fn draw_pages(&self, lot: impl Hash, count: usize) -> impl Iterator<Item = Page> {
-        self.pages().into_iter().flat_map(move |pages| {
+        self.draw_pages_of(Text::Whole, lot, count)
+    }
+
+    /// So many pages of this text, if it has that. Another `lot` nearly always draws others.
+    pub fn draw_pages_of(
+        &self,
+        text: Text,
+        lot: impl Hash,
+        count: usize,
+    ) -> impl Iterator<Item = Page> {
+        self.pages_of(text).into_iter().flat_map(move |pages| {
             let mut hasher = SipHasher13::new();
             lot.hash(&mut hasher);
-            let first = hasher.finish() as u16;
-            (0..count as u16).map(move |n| pages.page(self.id(), first.wrapping_add(n)))
+            let (label, first) = (text.label(self.id()), hasher.finish() as u16);
+            (0..count as u16).map(move |n| pages.page(label, first.wrapping_add(n)))
         })
+    }
+
+    /// What a host that has read the brief needs to testify in these queries, in lots that each fit a request.
+    pub fn hashes_for(&self, queries: QueryMask) -> Vec<Vec<Hashes>> {
+        let brief = self.sweep.paged.as_ref().and_then(|it| it.brief);
+        brief
+            .zip(self.pages())
+            .map(|(brief, all)| brief.hashes_in(all, queries))
+            .unwrap_or_default()
     }
 
     pub fn is_by(&self, fleet: &PublicKey) -> bool {

@@ -3,15 +3,16 @@
 use std::time::Duration;
 
 use tallyproof_protocol::wire::{
-    Down, Form, FromAgent, Kind, LinkKey, Page, SignedSweep, Stamp, ToAgent,
+    Down, Form, FromAgent, Hashes, Kind, LinkKey, More, Page, SignedSweep, Stamp, Text, ToAgent,
 };
+use tallyproof_question::Host;
 use tallyproof_registry::AgentId;
 use tallyproof_sketch::{Answer, Ciphertext, Doubt, Receipt, ReceiptKey, Status};
 
 use crate::{
     batching::ask_together,
     interception::Sent,
-    world::{World, assert_exactly, key, port},
+    world::{BROADCAST, World, assert_exactly, key, port},
 };
 
 /// Question `n` has `n` matches. The first twenty have ten hashes each.
@@ -216,4 +217,107 @@ fn an_agent_that_is_too_old_for_a_paged_sweep_fails_it_and_later_sweeps_are_plai
     assert_exactly(&world.ask("n < 2"), 2);
     world.pass(Duration::from_secs(2));
     ask_in_one_sweep(&mut world, &volley());
+}
+
+/// Host `n` has the `n`th hash of each of the first `n` questions, and so matches those.
+fn world_with_briefs(hosts: usize, seed: u64) -> (World, Vec<String>) {
+    let mut world = world(hosts, 4, seed);
+    world.querier.set_briefs_from(0);
+    let hash = |question: usize, at: usize| blake3::hash(&[question as u8, at as u8]).to_string();
+    for (n, agent) in world.agents.iter_mut().enumerate() {
+        let own = (0..20).filter(|&it| n < it.min(10)).map(|it| hash(it, n).to_uppercase());
+        let facts = serde_json::json!({"n": n, "files": Vec::from_iter(own.chain([hash(99, n)]))});
+        let facts = facts.as_object().unwrap().clone();
+        agent.set_host(Host::new(&format!("h{n}"), &format!("s{}", n % 4), "west", facts).into());
+    }
+    let question = |n: usize| {
+        let hashes = Vec::from_iter((0..10).map(|at| hash(n, at)));
+        format!("n >= 10 && n < {n} || files.exists(f, f in {hashes:?})")
+    };
+    (world, (0..20).map(question).collect())
+}
+
+fn hashes_in(sent: Sent<'_>) -> Option<(ToAgent, More, Vec<Hashes>)> {
+    let frame = Some(sent.frame()).filter(|it| it.kind == Kind::ToAgent)?;
+    let (message, more) = frame.peek_with_more()?;
+    let hashes = more.get(ToAgent::HASHES)?;
+    Some((message, more, hashes))
+}
+
+#[test]
+fn hosts_are_sent_only_the_brief_of_a_volley_and_their_witnesses_sign_the_whole_questions() {
+    let (mut world, volley) = world_with_briefs(120, 9);
+    let first = world.agent_port(0);
+    let pages = world.tap(move |sent| page_in(sent).filter(|_| sent.to() >= first));
+    let (sweep, _) = ask_in_one_sweep(&mut world, &volley);
+    let (brief, pages) = (sweep.imprint_of(Text::Brief).unwrap(), Vec::from_iter(pages.try_iter()));
+    assert!(brief.needed() * brief.page_bytes() < 200 * 10, "{brief:?}");
+    assert!(!pages.is_empty() && pages.iter().all(|it| it.sweep == Text::Brief.label(sweep.id())));
+}
+
+#[test]
+fn a_witness_signs_for_no_forged_hashes_and_gets_the_true_ones_from_another_relay() {
+    let (mut world, volley) = world_with_briefs(120, 10);
+    let route = &world.primary_routes()[&0];
+    let forger = port(route[route.len() - 1]);
+    world.wait(2);
+    world.meddle(move |sent, out| match hashes_in(sent).filter(|_| sent.from == forger) {
+        Some((message, _, mut hashes)) => {
+            hashes.iter_mut().for_each(|it| it.bytes[40] ^= 1);
+            sent.rewrite(&(message, More::default().with(ToAgent::HASHES, &hashes)), out)
+        }
+        None => sent.pass(out),
+    });
+    for (n, answer) in (0..).zip(ask_together(&mut world, &volley)) {
+        assert_exactly(&answer, n);
+    }
+}
+
+#[test]
+fn a_host_that_the_relays_do_not_reach_gets_the_brief_and_its_hashes_over_the_path_with_no_relay() {
+    let (mut world, volley) = world_with_briefs(120, 11);
+    world.open_direct_paths();
+    let (relays, victim) = (world.relay_ports(), world.agent_port(0));
+    world.drop_if(move |sent| relays.contains(&sent.from) && sent.to() == victim);
+    ask_in_one_sweep(&mut world, &volley);
+}
+
+/// An agent of 0.3.0 can make nothing of a brief's pages, and says that it lacks those of the whole text.
+#[test]
+fn an_agent_that_cannot_read_a_brief_is_sent_the_whole_text() {
+    let (mut world, volley) = world_with_briefs(120, 12);
+    let old = [0, 5].map(|n| world.agent_port(n));
+    world.meddle(move |sent, out| {
+        match sent.message(Kind::FromAgent).filter(|_| old.contains(&sent.from)) {
+            Some(FromAgent::Short { sweep, pages, echo })
+                if Text::lacked(pages).0 == Text::Brief =>
+            {
+                sent.rewrite(&FromAgent::Short { sweep, pages: 8, echo }, out)
+            }
+            _ => sent.pass(out),
+        }
+    });
+    world.drop_if(move |sent| {
+        let is_brief = |page: Page| sent.sweeps.iter().all(|it| it.id() != page.sweep);
+        let is_for_old = old.contains(&sent.to());
+        (is_for_old || sent.to() == BROADCAST) && page_in(sent).is_some_and(is_brief)
+    });
+    let pages = world.tap(move |sent| page_in(sent).filter(|_| old.contains(&sent.to())));
+    let (sweep, _) = ask_in_one_sweep(&mut world, &volley);
+    assert!(
+        pages.try_iter().filter(|it| it.sweep == sweep.id()).count() >= 2 * sweep.pages_needed()
+    );
+}
+
+#[test]
+fn a_sweep_has_no_brief_while_many_running_agents_cannot_read_one() {
+    let (mut world, volley) = world_with_briefs(60, 13);
+    world.querier.set_briefs_unread_by([AgentId(59)].into_iter().collect());
+    assert_eq!(ask_in_one_sweep(&mut world, &volley).0.shortest(), Text::Whole);
+
+    world.unplug(|n| n == 59);
+    world.ask("n < 0");
+    world.wait(7);
+    ask_together(&mut world, &volley);
+    assert_eq!(world.sweeps.last().unwrap().shortest(), Text::Brief);
 }

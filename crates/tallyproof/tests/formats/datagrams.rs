@@ -8,7 +8,7 @@ use tallyproof_protocol::farewell::Farewell;
 use tallyproof_protocol::wire::{
     AGENT_VERSION, Aggregate, Announcement, Call, Contents, Definitions, Down, Errand, Frame,
     FromAgent, Kind, LinkKey, Missing, MovedStore, Order, Poll, Pong, Prompt, QueriersHash, Seats,
-    Sweep, SweepId, ToAgent, ToCollector, Up, VERSION,
+    Sweep, SweepId, Text, ToAgent, ToCollector, Up, VERSION,
 };
 use tallyproof_registry::{AgentId, Bytes, RelayId, StoreId};
 use tallyproof_sketch::{AskOptions, QueryMask, Receipt, ReceiptKey, Verdict, values::HostValue};
@@ -199,6 +199,16 @@ fn add_sweeps(samples: &mut Samples, examples: &Examples) {
     let paged = paged.sign(&fleet);
     samples.bytes("a paged sweep", &paged.bytes);
     samples.postcard("one of its pages", &paged.pages().unwrap().page(paged.id(), 300));
+
+    let hash = |n: u8| format!("'{}' in files", blake3::hash(&[n]));
+    let prompts = Vec::from_iter((0..40).map(|n| Prompt::from(&*hash(n))));
+    let contents = Contents { prompts: &Vec::from_iter(&prompts), ..contents };
+    let mut long = Sweep::new(examples.one(), 300, nonce, contents, &secret);
+    long.add_brief(contents, &secret).unwrap();
+    let long = long.sign(&fleet);
+    samples.bytes("a sweep with a brief", &long.bytes);
+    samples.postcard("a page of its brief", &long.draw_pages_of(Text::Brief, 1_u8, 1).next());
+    samples.postcard("a witness's hashes in it", &long.hashes_for(QueryMask::only(1)));
 }
 
 fn add_content(samples: &mut Samples, examples: &Examples) {

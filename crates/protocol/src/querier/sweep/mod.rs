@@ -189,12 +189,15 @@ impl FleetState {
         let contents = Contents { prompts, hint: self.indicators, definitions: &self.definitions };
         let unix_ms = requests.first().map_or(0, |it| it.unix_ms_at(now));
         let nonce = Sweep::nonce((unix_ms / 1000) as u32, rng.random());
-        let sweep = Sweep {
+        let mut sweep = Sweep {
             term: self.term,
             open_behind,
             moved: self.moved_stores(&topology.registry, serial.number),
             ..Sweep::new(serial, version, nonce, contents, &key.question_secret())
         };
+        if sweep.is_long() && self.takes_briefs(topology) {
+            sweep.add_brief(contents, &key.question_secret());
+        }
         let extent = self.has_met_strangers.then(|| Extent::of(&topology.registry));
         sweep.sign_with(extent, key)
     }
