@@ -1,7 +1,7 @@
 # Sweeps of hundreds of questions, in pages
 
 A sweep carries up to 255 queries. Text that does not fit its datagram travels as pages of a fountain code, and the signed sweep has its digest. [protocol.md](../docs/protocol.md#pages) has the rules.
-**A volley of long questions now fits one sweep, but large stores on narrow lines cannot take its text in time.** See [The floor](#the-floor).
+**A volley of long questions now fits one sweep, but large stores on narrow lines cannot take its text in time.** See [The floor](#the-floor). [Briefs](briefs.md) later cut that text to a quarter.
 
 Figures are single runs of the simulator unless they say otherwise. A *volley* is 20 questions with ten SHA-256 hashes each:
 
