@@ -84,7 +84,9 @@ fn a_host_is_judged_by_the_record_for_its_own_module_stream() {
                 ("1:20.18.0", Some(false)),
             ][..],
         ),
-        (["0:8.1.27", "0:8.2.13"], &[("8.1.30", Some(false)), ("8.2.0", Some(true))]),
+        (["0:8.1.27", "0:8.2.13"], &[("8.1.30", None), ("8.2.0", Some(true))]),
+        // These are one stream's, and nothing tells them from the two above.
+        (["1:18.19.1", "1:18.20.4"], &[("1:18.19.1", None), ("1:18.20.1", Some(true))]),
         (["0:13.16", "0:15.8"], &[("13.18", Some(false)), ("15.6", Some(true))]),
         (["0:3.0.1", "0:3.0.1"], &[("3.0.1", Some(false)), ("2.0.20", Some(true))]),
         (["0:3.0.1", "0:3.0.2"], &[("3.0.1", None)]),

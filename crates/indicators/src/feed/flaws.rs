@@ -131,15 +131,14 @@ fn order(left: &str, right: &str) -> Ordering {
 }
 
 /// A module's record means every version below its fix, and does not name its stream. But a release
-/// mends a flaw once in each stream, so a lower fix of the same flaw is another stream's.
+/// mends a flaw once in each stream as a rule, so a lower fix of the same flaw may be another stream's.
 fn within_its_stream(entry: &Affected, flaw: &Flaw, streams: &Streams<'_>) -> Option<Vec<Span>> {
     let fix = fix_in(entry)?;
-    let lower = flaw.names.iter().map(|name| {
+    let lower = flaw.names.iter().filter_map(|name| {
         let all = streams.get(&(&entry.origin, &*entry.name, &**name))?;
         all[..all.partition_point(|it| order(it, fix).is_lt())].last().copied()
     });
-    let lower = Vec::from_iter(lower);
-    let other = lower.iter().flatten().max_by(|a, b| order(a, b))?;
+    let other = lower.max_by(|a, b| order(a, b))?;
     if ![other, fix].iter().any(|it| it.contains(MODULE)) {
         return None;
     }
@@ -150,11 +149,13 @@ fn within_its_stream(entry: &Affected, flaw: &Flaw, streams: &Streams<'_>) -> Op
     }
     let starts = Rpm::of(other).zip(Rpm::of(fix)).and_then(|(theirs, ours)| {
         let shared = theirs.numbers.iter().zip(&ours.numbers).take_while(|it| it.0 == it.1).count();
-        // Within one major version, this may instead be the same stream's fix of further flaws.
-        let is_apart = shared == 0 || lower.iter().all(Option::is_some);
-        let own =
-            ours.numbers.get(..=shared).filter(|it| is_apart && it.len() < ours.numbers.len());
-        Some([theirs.first_of(&next_series(&theirs.numbers)), ours.first_of(own?)])
+        let own = ours.numbers.get(..=shared).filter(|it| it.len() < ours.numbers.len())?;
+        // Within one major version, this may instead be a second fix in the same stream.
+        let next = match shared {
+            0 => theirs.first_of(&next_series(&theirs.numbers)),
+            _ => other.to_string(),
+        };
+        Some([next, ours.first_of(own)])
     });
     Some(match starts.filter(|it| order(other, &it[1]).is_lt()) {
         Some([next, own]) => {
