@@ -4,7 +4,7 @@
 
 **Found by** a model that was mending the search for libraries.
 
-**How it showed.** A jar in an ISO image that is not mounted is denied, with no gap. So is one in SquashFS or in a Windows installer.
+**How it showed.** A jar in an ISO image that is not mounted is denied, with no gap. So is one in SquashFS, in a Windows installer or in a self-extracting 7z archive.
 
 **Cause.** The scanner has no readers of file systems.
 

@@ -27,7 +27,7 @@ fn places(host: &Host) -> (Vec<String>, String) {
 #[test]
 fn a_library_is_found_in_each_kind_of_archive_whatever_that_is_called_and_within_another() {
     let (host, samples) = (Host::new(""), samples("open"));
-    assert_eq!(samples.len(), 14);
+    assert_eq!(samples.len(), 17);
     for (at, (name, bytes)) in samples.iter().enumerate() {
         host.plant(&format!("{at}/{name}"), bytes);
         host.plant(&format!("{at}/backup"), bytes);
@@ -69,6 +69,18 @@ fn an_archive_that_cannot_be_opened_is_a_gap() {
                 "{name}"
             );
         }
+    }
+}
+
+#[test]
+fn a_link_within_an_archive_and_a_table_that_starts_as_lzma_does_are_no_gap() {
+    let table = [93u32, 200, 5, 0].map(u32::to_le_bytes).concat().repeat(10);
+    // Each has the jar, and a link to it that is called `log4j.jar`.
+    for (name, bytes) in samples("linked") {
+        let host = Host::new("");
+        host.plant(&name, bytes);
+        host.plant("table.idx", &table);
+        assert_eq!(places(&host), (vec![format!("{name}!/a.jar")], String::new()));
     }
 }
 

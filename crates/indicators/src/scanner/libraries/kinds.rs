@@ -11,7 +11,10 @@ pub const START_BYTES: u64 = 512;
 const JAVAS: [&str; 9] = ["jar", "war", "ear", "aar", "hpi", "jpi", "sar", "nar", "kar"];
 const PYTHONS: [&str; 4] = ["whl", "egg", "pex", "pyz"];
 /// All sorts of files have these.
-const SHARED: [&str; 7] = ["zip", "rar", "par", "tar", "tgz", "7z", "asar"];
+const SHARED: [&str; 14] = [
+    "zip", "rar", "par", "tar", "tgz", "tbz", "tbz2", "txz", "tzst", "7z", "asar", "cpio", "deb",
+    "rpm",
+];
 /// Most of a host's files have one of these, so its first scan need not read them all.
 const PLAIN: [&str; 72] = [
     "a",
@@ -88,16 +91,9 @@ const PLAIN: [&str; 72] = [
     "yml",
 ];
 
-/// RAR, lzop, `compress`, ZPAQ, lrzip, xar, and rpm's cpio for large files.
-const CLOSED: [&[u8]; 7] = [
-    b"Rar!\x1a\x07",
-    b"\x89LZO\0",
-    b"\x1f\x9d\x90",
-    b"7kSt\xa0\x31",
-    b"LRZI\0",
-    b"xar!\0",
-    b"07070X",
-];
+/// RAR, lzop, ZPAQ, lrzip, xar, and rpm's cpio for large files.
+const CLOSED: [&[u8]; 6] =
+    [b"Rar!\x1a\x07", b"\x89LZO\0", b"7kSt\xa0\x31", b"LRZI\0", b"xar!\0", b"07070X"];
 const PACKED: [&str; 9] = ["gz", "bz2", "xz", "lzma", "lz", "zst", "lz4", "lzo", "z"];
 
 /// Bytes, in lower case, and the ecosystems that they hint at.
@@ -172,15 +168,17 @@ impl Kind {
                 Self::Packed(Packing::Lzma)
             }
             [b'L', b'Z', b'I', b'P', 1, window, ..] => Self::Packed(Packing::Lzip(window & 31)),
-            [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50, 0x2a, 0x4d, 0x18, ..] => {
+            [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => {
                 Self::Packed(Packing::Zstd)
             }
-            [4, 0x22, 0x4d, 0x18, ..] => Self::Packed(Packing::Lz4),
+            [4, 0x22, 0x4d, 0x18, ..] | [2, 0x21, 0x4c, 0x18, ..] => Self::Packed(Packing::Lz4),
             _ if has(0, b"7z\xbc\xaf\x27\x1c") => Self::SevenZip,
             [b'0', b'7', b'0', b'7', b'0', b'1' | b'2' | b'7', ..] | [0xc7, 0x71, ..] => Self::Cpio,
             // One that starts with an index of symbols is a static library.
             _ if has(0, b"!<arch>\n") && !has(8, b"/ ") && !has(8, b"__.SYMDEF") => Self::Ar,
             [0xed, 0xab, 0xee, 0xdb, ..] => Self::Rpm,
+            // `compress`, with the width of its codes.
+            [0x1f, 0x9d, 0x89..=0x90, ..] => Self::Closed,
             _ if CLOSED.iter().any(|it| has(0, it)) => Self::Closed,
             [4, 0, 0, 0, ..] if has(16, b"{\"files\"") => Self::Asar,
             [0x7f, b'E', b'L', b'F', ..] | [b'M', b'Z', ..] => Self::Program,

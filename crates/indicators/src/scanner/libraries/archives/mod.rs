@@ -69,6 +69,12 @@ fn is_of_interest(inner: &str, length: u64) -> bool {
     Manifest::at(inner).is_some() || length > 0 && !kinds::is_named_as_plain(name)
 }
 
+/// By a member's mode on Unix. Such a member holds only the path that it leads to, whatever it is called.
+fn is_a_link(mode: u64, length: u64) -> bool {
+    const MAX_TARGET_BYTES: u64 = 4096;
+    mode & 0o170_000 == 0o120_000 && length <= MAX_TARGET_BYTES
+}
+
 fn start_of(bytes: impl Read) -> io::Result<Vec<u8>> {
     let mut start = Vec::with_capacity(START_BYTES as usize);
     bytes.take(START_BYTES).read_to_end(&mut start).map(|_| start)
@@ -128,6 +134,10 @@ impl<'a> Opener<'a> {
             }
         }
         let in_order = || BufReader::with_capacity(BUFFER_BYTES, Resting(cursor(), may_go_on));
+        if kind == Some(Kind::Script) {
+            let read = self.after_a_script(&mut in_order(), place);
+            self.note(read, place.path, Ecosystem::ALL)?;
+        }
         let read = match kind {
             Some(Kind::Tar) => self.tar(&start, &mut in_order(), place),
             Some(Kind::Cpio | Kind::Ar | Kind::Rpm | Kind::Packed(_) | Kind::Closed) => {

@@ -6,8 +6,12 @@ use lzma_rust2::{LzipReader, LzmaReader, XzReader};
 use ruzstd::decoding::errors::{FrameDecoderError, ReadFrameHeaderError};
 use ruzstd::decoding::{BlockDecodingStrategy, FrameDecoder};
 
-use super::super::kinds::{self, Packing};
-use super::{BUFFER_BYTES, Opener, Place, Resting, Stop, Unread};
+use super::super::kinds::{self, Kind, Packing};
+use super::bytes::Stream;
+use super::{Ahead, BUFFER_BYTES, Opener, Place, Resting, Stop, Unread};
+
+/// For one that unpacks what follows it. makeself's take 20 KB, and a licence.
+const MAX_SCRIPT_BYTES: usize = 128 << 10;
 
 /// These two crates' own readers end with the first frame.
 struct Zstd<R>(R, FrameDecoder);
@@ -20,10 +24,19 @@ impl Opener<'_> {
         bytes: &mut dyn Read,
         place: Place,
     ) -> Result<(), Stop> {
+        // Any table of numbers may start as lzma does.
+        let may_be_plain = packing == Packing::Lzma
+            && kinds::unpacked(place.name) == place.name
+            && !kinds::is_named_as_an_archive(place.name);
         let (may_go_on, place) =
             (self.may_go_on, Place { name: kinds::unpacked(place.name), ..place });
         let mut read = |opener: &mut Self, window| {
-            let plain = decoder(packing, BufReader::new(&mut *bytes), window)?;
+            let plain = match decoder(packing, BufReader::new(&mut *bytes), window) {
+                Err(error) if may_be_plain && error.kind() == ErrorKind::OutOfMemory => {
+                    return Ok(());
+                }
+                plain => plain?,
+            };
             opener
                 .rest(&mut BufReader::with_capacity(BUFFER_BYTES, Resting(plain, may_go_on)), place)
         };
@@ -36,6 +49,22 @@ impl Opener<'_> {
             Err(Stop::Gap(_)) if kinds::is_named_as_plain(place.name) => Ok(()),
             read => read,
         }
+    }
+
+    /// An installer may be a script, with a packed archive in place of its next line.
+    pub(super) fn after_a_script(
+        &mut self,
+        bytes: &mut dyn Read,
+        place: Place,
+    ) -> Result<(), Stop> {
+        let mut bytes = Ahead::new(bytes);
+        let start = bytes.peek(MAX_SCRIPT_BYTES)?;
+        let is_packed = |at: &usize| matches!(Kind::of(&start[*at..]), Some(Kind::Packed(_)));
+        let Some(at) = memchr::memchr_iter(b'\n', start).map(|it| it + 1).find(is_packed) else {
+            return Ok(());
+        };
+        bytes.pass(at as u64)?;
+        self.rest(&mut bytes, Place { name: "", ..place })
     }
 
     /// Lends a decoder most of what is left for windows. The highest levels of xz and 7z take 64 MiB.

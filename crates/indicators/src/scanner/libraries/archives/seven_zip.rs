@@ -4,7 +4,7 @@ use std::io::{self, Read, Seek};
 
 use sevenz_rust2::{ArchiveReader, EntryDecision, Error, Password};
 
-use super::{Jar, Opener, Place, Resting, Stop, Unread, is_of_interest};
+use super::{Jar, Opener, Place, Resting, Stop, Unread, is_a_link, is_of_interest};
 
 impl From<Error> for Stop {
     fn from(error: Error) -> Self {
@@ -29,7 +29,9 @@ impl Opener<'_> {
             let mut each = |entry: &sevenz_rust2::ArchiveEntry, bytes: &mut dyn Read| {
                 let (mut bytes, member) = (Resting(bytes, may_go_on), (&*entry.name, entry.size));
                 left -= usize::from(is_of_interest(&entry.name, entry.size));
-                read = opener.member(place, member, &mut jar, || Ok(&mut bytes));
+                if !is_a_link((entry.windows_attributes >> 16).into(), entry.size) {
+                    read = opener.member(place, member, &mut jar, || Ok(&mut bytes));
+                }
                 if left == 0 || read.is_err() {
                     return Ok(EntryDecision::Stop);
                 }

@@ -4,7 +4,7 @@
 use std::io::{self, ErrorKind, Read};
 
 use super::bytes::Stream;
-use super::{Ahead, Jar, Kind, Opener, Place, Stop, Unread};
+use super::{Ahead, Jar, Kind, Opener, Place, Stop, Unread, is_a_link};
 
 const MAX_NAME_BYTES: u64 = 64 << 10;
 const LAST_OF_CPIO: &str = "TRAILER!!!";
@@ -15,6 +15,7 @@ const RPM_LEAD_BYTES: u64 = 96;
 
 struct Header {
     name: String,
+    mode: u64,
     length: u64,
     /// What follows the member's bytes.
     padding: u64,
@@ -34,7 +35,7 @@ impl Opener<'_> {
         }
         bytes.pass(if kind == Kind::Ar { AR_MARK_BYTES } else { 0 })?;
         let mut members = || loop {
-            let Header { name, length, padding } = match kind {
+            let Header { name, mode, length, padding } = match kind {
                 _ if bytes.peek(1)?.is_empty() => return Ok(false),
                 Kind::Ar => ar_header(&mut bytes, &names)?,
                 _ => cpio_header(&mut bytes)?,
@@ -54,7 +55,7 @@ impl Opener<'_> {
                 names =
                     String::from_utf8_lossy(&self.unpack(&mut own, length, MAX_NAME_BYTES << 4)?)
                         .into();
-            } else {
+            } else if !is_a_link(mode, length) {
                 self.member(place, (name.trim_start_matches("./"), length), &mut jar, || {
                     Ok(&mut own)
                 })?;
@@ -75,24 +76,24 @@ impl Opener<'_> {
 
 /// In its new form, its old portable one, or its binary one.
 fn cpio_header(bytes: &mut Ahead) -> io::Result<Header> {
-    let (own, unit, name_bytes, length) = match bytes.peek(6)? {
+    let (own, unit, mode, name_bytes, length) = match bytes.peek(6)? {
         [b'0', b'7', b'0', b'7', b'0', b'1' | b'2', ..] => {
             let it = bytes.next(110)?;
-            (110, 4, number(&it[94..102], 16)?, number(&it[54..62], 16)?)
+            (110, 4, number(&it[14..22], 16)?, number(&it[94..102], 16)?, number(&it[54..62], 16)?)
         }
         [b'0', b'7', b'0', b'7', b'0', b'7', ..] => {
             let it = bytes.next(76)?;
-            (76, 1, number(&it[59..65], 8)?, number(&it[65..], 8)?)
+            (76, 1, number(&it[18..24], 8)?, number(&it[59..65], 8)?, number(&it[65..], 8)?)
         }
         [0xc7, 0x71, ..] => {
             let it = bytes.next(26)?;
             let word = |at: usize| u64::from(u16::from_le_bytes([it[at], it[at + 1]]));
-            (26, 2, word(20), word(22) << 16 | word(24))
+            (26, 2, word(6), word(20), word(22) << 16 | word(24))
         }
         _ => return Err(ErrorKind::InvalidData.into()),
     };
     let name = text(bytes, (own + name_bytes).next_multiple_of(unit) - own)?;
-    Ok(Header { name, length, padding: length.next_multiple_of(unit) - length })
+    Ok(Header { name, mode, length, padding: length.next_multiple_of(unit) - length })
 }
 
 /// GNU keeps a long name among the `names`, and BSD before the member's bytes.
@@ -111,7 +112,7 @@ fn ar_header(bytes: &mut Ahead, names: &str) -> io::Result<Header> {
             whole,
         ),
     };
-    Ok(Header { name, length, padding: whole % 2 })
+    Ok(Header { name, mode: 0, length, padding: whole % 2 })
 }
 
 /// Its signatures, which are padded, and then its description.

@@ -5,7 +5,7 @@ use std::io::Read;
 use flate2::read::DeflateDecoder;
 use rawzip::{CompressionMethod, ErrorKind, ReaderAt, ZipLocator};
 
-use super::{Jar, Kind, Opener, Place, Resting, Stop, Unread, kinds};
+use super::{Jar, Kind, Opener, Place, Resting, Stop, Unread, is_a_link, kinds};
 
 /// An archive's directory ends within this many bytes of its own end.
 const MAX_TRAILER_BYTES: u64 = 128 << 10;
@@ -69,6 +69,9 @@ impl Opener<'_> {
             }
             let inner = String::from_utf8_lossy(entry.file_path().as_bytes()).replace('\\', "/");
             let (way, may_go_on) = (entry.wayfinder(), self.may_go_on);
+            if is_a_link(entry.mode().value().into(), way.uncompressed_size_hint()) {
+                continue;
+            }
             let open = || {
                 let member = archive.get_entry(way)?;
                 let packed = Resting(member.reader(), may_go_on);
