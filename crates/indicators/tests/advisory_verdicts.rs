@@ -181,3 +181,14 @@ fn a_host_does_not_match_a_flaw_that_has_a_record_only_for_a_newer_module_stream
     let verdict = is_affected(&host, &[&fixed_in("Red Hat:enterprise_linux:9::appstream", fix)]);
     assert_ne!(verdict, Some(true), "matched a record for another stream alone");
 }
+
+#[test]
+// Known bug (wrong answer): journal/bugs/r4-module-streams.md
+#[should_panic(expected = "denied the second fix")]
+fn a_flaw_that_one_stream_mends_again_in_a_new_major_version_is_not_denied() {
+    let fixes = ["4.9.4", "5.2.2"].map(|it| format!("{it}-1.module+el9.4.0+22195+c221878e"));
+    let host = with_package("rhel", "9.4", "rpm", &fixes[0]);
+    let [first, second] = fixes.map(|it| fixed_in("Red Hat:enterprise_linux:9::appstream", &it));
+    assert_eq!(is_affected(&host, &[&second]), Some(true));
+    assert_ne!(is_affected(&host, &[&first, &second]), Some(false), "denied the second fix");
+}
