@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tallyproof_registry::{AgentId, Registry, RelayId, StoreId};
-use tallyproof_sketch::Proof;
+use tallyproof_sketch::{AgentSet, Proof};
 
 use self::lately::{Lately, ON_TRIAL_FOR};
 pub use self::{
@@ -185,15 +185,19 @@ impl LastHeard {
         registry_version: u32,
         silent: impl Iterator<Item = AgentId>,
     ) {
-        // An earlier sweep may be dated in the future.
-        let heard_at = |agent| self.silent.get(&agent).copied().unwrap_or(self.swept_at);
-        let since = |agent| (agent, heard_at(agent).min(Some(swept_at)));
-        *self = Self {
-            silent: silent.map(since).collect(),
-            swept_at: Some(swept_at),
-            registry_version,
-            bypassed: std::mem::take(&mut self.bypassed),
-        };
+        let (silent, mut known) = (AgentSet::from_iter(silent), Vec::new());
+        // Few hosts change from one sweep to the next, so the tree is not built anew.
+        self.silent.retain(|&agent, heard_at| {
+            // An earlier sweep may be dated in the future.
+            *heard_at = Some(swept_at).min(*heard_at);
+            known.push(agent);
+            silent.contains(agent)
+        });
+        let known = AgentSet::from_iter(known);
+        let heard_at = self.swept_at.min(Some(swept_at));
+        self.silent
+            .extend(silent.iter().filter(|&it| !known.contains(it)).map(|it| (it, heard_at)));
+        (self.swept_at, self.registry_version) = (Some(swept_at), registry_version);
     }
 
     /// Whether the host runs, and its relays keep failing to bring it. One sweep may be chance.
@@ -335,7 +339,9 @@ impl FleetState {
             |it: &AgentId| self.own_sweep.is_some() && !self.last_heard.silent.contains_key(it);
         let fell_at =
             |it| Some((it, if was_heard(&it) { started_at } else { *self.fell_silent.get(&it)? }));
-        self.fell_silent = receipts.agents(Presence::Unheard).filter_map(fell_at).collect();
+        // In order of ID, each lookup finds its way through the trees already in the cache.
+        let unheard = AgentSet::from_iter(receipts.agents(Presence::Unheard));
+        self.fell_silent = unheard.iter().filter_map(fell_at).collect();
         self.own_sweep = Some(started_at);
         self.unheard_stores = receipts.unheard_stores();
         self.unheard_hosts = receipts.counts().unheard;
