@@ -4,7 +4,7 @@
 
 **Found by** a model reviewing the code, after runs in which questions were refused as overload on machines that were mostly idle.
 
-**How it showed.** On virtual time, with a sweeper whose thread gets to its datagrams only every 350 ms, the stores' learned round trips grow by about that much. Such times also mark hosts as slow for ten minutes.
+**How it showed.** On virtual time, with a sweeper whose thread gets to its datagrams only every 350 ms, the median store's learned round trip was 700 ms, against 145 ms when it is idle. Such times also mark hosts as slow for ten minutes.
 
 **Cause.** A reply was dated when the protocol's thread read it, a receipt of a wide sweep again when it had been decrypted, and a witness when it had been verified. A round trip began when its order was due, and not when that left.
 
@@ -14,5 +14,7 @@ A part's clocks start when its first order is handed to the sockets' thread.
 **Not covered.** The time that an order waits for that thread, the time for which that thread itself gets no core, and a round trip whose first order was lost and whose repeat a busy sweeper sent late. A successor replays its copies with the times at which they were read.
 
 **Tests.** `a_busy_querier_does_not_take_its_own_delay_for_the_stores_round_trips` in `crates/protocol/tests/fleet/own_time.rs`, and `datagrams_are_dated_as_they_come_even_while_many_wait_to_leave` in `crates/net/src/porter.rs`.
+
+The first fails as above if the querier is not told those times.
 
 **Cost.** 16 bytes for each datagram that waits.

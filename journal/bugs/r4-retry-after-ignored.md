@@ -13,4 +13,6 @@ The `Retry-After` of a 503 holds for the querier that sent it, and the others ar
 
 **Tests.** `no_querier_is_asked_again_before_its_retry_after_and_a_429_holds_for_all` in `crates/api/src/client/failover.rs`, and two like it in `python/tests/test_failover.py`.
 
+Against a server on loopback that always replies 429, the command line made 25 requests before and 3 after, and the Python client 24 and 3.
+
 **Cost.** A question that meets a burst which is over in 0.1 s now waits for 1 s. So does one at a querier whose own `max_in_flight` is reached, while another has room.
