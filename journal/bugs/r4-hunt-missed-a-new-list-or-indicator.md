@@ -12,4 +12,4 @@
 
 **Test.** `a_hunt_until_no_asks_about_a_kind_that_its_advisorys_publisher_adds_and_nobody_else_may` and `a_hunt_until_no_goes_by_an_indicator_that_was_published_after_it_began`.
 
-**Cost.** Matches under a wider question are not signed. Verifiers would have had to accept several questions in one hunt, and a querier could then show a signature on any question as one on the hunt's.
+**Cost.** At first, matches under a wider question [were not signed](r4-wider-question-was-not-signed.md).

@@ -55,6 +55,9 @@ pub struct SignedMatch {
     /// Canonical JSON, and `+` if it is partial. Empty if the host gave none.
     pub value: String,
     pub signature: Signature,
+    /// The `where` that it signed, if the hunt had widened its own by then.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub asked: Option<String>,
     /// The versions that it answered from, if the hunt has since taken others.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lists: Option<Vec<ListVersion>>,

@@ -31,14 +31,19 @@ pub struct Batch {
     pub matched_again: RoaringBitmap,
     /// By the cause.
     pub failed: BTreeMap<String, RoaringBitmap>,
-    /// Hosts that are pending for a new reason.
+    /// Hosts that are pending for a new reason. See also `too_old`.
     pub waiting: Vec<(AgentId, Wait)>,
     /// Version 1, of release 0.3.0, ends before this.
     #[serde(deserialize_with = "unless_ended")]
     pub followed: Followed,
-    /// The oldest agent whose no its querier believed. Release 0.3.0 believed any.
+    /// The oldest agent whose no its querier believed. `None` if that was of release 0.3.0, which
+    /// believed any, and asked the hunt's first terms however they had been revised.
     #[serde(deserialize_with = "unless_ended")]
     pub oldest_believed: Option<Release>,
+    /// Those of `waiting` whose reason is [`Wait::Upgrade`]. They are there with [`Wait::Facts`], since a
+    /// querier of version 1 that met a new variant would stop running every hunt.
+    #[serde(deserialize_with = "unless_ended")]
+    pub too_old: RoaringBitmap,
 }
 
 /// What only a hunt that follows its matches saves.

@@ -49,9 +49,11 @@ impl Terms {
         Bytes::truncated(&self.digest())
     }
 
-    /// Whether these are terms of one hunt, whose lists may have been revised between them.
+    /// Whether these are terms of one hunt, whose `where` and lists may have been revised between them.
+    /// So whoever shows a signature must show the `where` that it is on.
     pub fn is_same_hunt(&self, other: &Self) -> bool {
-        Self { lists: other.lists.clone(), ..self.clone() } == *other
+        Self { expression: other.expression.clone(), lists: other.lists.clone(), ..self.clone() }
+            == *other
     }
 
     /// What a host signs to say that it matches. `value` is canonical JSON, or empty if it gave none.

@@ -20,13 +20,11 @@ impl Results {
 
     /// What the hosts of this batch were asked.
     pub fn terms_of_batch(&self, number: usize) -> Terms {
-        let later = self.earlier_terms.partition_point(|it| it.0 <= number);
+        let later = match self.outdated_batches.contains(number as u32) {
+            true => 0,
+            false => self.earlier_terms.partition_point(|it| it.0 <= number),
+        };
         self.earlier_terms.get(later).map_or(&self.terms, |it| &it.1).clone()
-    }
-
-    /// Only then are matches signed, so that all of a hunt's signatures are on the `where` that it shows.
-    pub(super) fn has_first_wording(&self) -> bool {
-        self.earlier_terms.first().is_none_or(|it| it.1.expression == self.terms.expression)
     }
 
     /// Whether a match of this host would be the one that its row tells of.

@@ -99,6 +99,8 @@ pub struct Results {
     asked: (HuntId, Vec<u8>),
     /// The terms that were replaced, each with the number of the batch that did so.
     earlier_terms: Vec<(usize, Terms)>,
+    /// The numbers of the batches whose querier asked the first terms, after those were replaced.
+    outdated_batches: RoaringBitmap,
     /// A no to a request from before this time may be by the indicators that were replaced.
     current_from_s: i64,
     /// Those of `ever_matched` that were cleared and then asked anew, so that a match needs a new row.
@@ -155,6 +157,7 @@ impl Results {
             started_with: hosts.len(),
             asked: following::asked(&terms, &tags),
             earlier_terms: Vec::new(),
+            outdated_batches: RoaringBitmap::new(),
             current_from_s: i64::MIN,
             spent: RoaringBitmap::new(),
             last_rows: HashMap::new(),
@@ -232,7 +235,7 @@ impl Results {
     /// It is dated no earlier than the last.
     pub fn empty_batch(&self, at_s: i64) -> Batch {
         let at_s = at_s.max(self.history.last().map_or(self.terms.started_s, |it| it.0));
-        Batch { at_s, ..Batch::default() }
+        Batch { at_s, oldest_believed: Some(FIRST_RELEASE), ..Batch::default() }
     }
 
     /// The next batch, with some or all of the unsaved answers. They stay until it has been added, so a
@@ -266,12 +269,16 @@ impl Results {
                 Outcome::Failed(cause) => {
                     batch.failed.entry(cause.clone()).or_default().insert(agent.0);
                 }
+                Outcome::Waiting(Wait::Upgrade) => {
+                    batch.waiting.push((agent, Wait::Facts));
+                    batch.too_old.insert(agent.0);
+                }
                 Outcome::Waiting(wait) => batch.waiting.push((agent, *wait)),
                 Outcome::Match(unsaved, signature) => {
                     let value = draft.keep(unsaved);
                     let text = || self.terms.signed_bytes(agent, &self.texts.unsaved_json(unsaved));
                     let signature = signature.clone().filter(|it| {
-                        (value.is_some() && signed < SIGNED_MATCHES && self.has_first_wording())
+                        (value.is_some() && signed < SIGNED_MATCHES)
                             && key_of(agent).is_some_and(|key| key.verify(&text(), it))
                     });
                     signed += usize::from(signature.is_some());
@@ -294,14 +301,19 @@ impl Results {
             at_s,
             texts,
             matches,
-            not_matched,
-            unsettled,
+            mut not_matched,
+            mut unsettled,
             matched_again,
             failed,
             waiting,
             followed,
             oldest_believed,
+            too_old,
         } = batch;
+        if oldest_believed.is_none() && !self.earlier_terms.is_empty() {
+            self.outdated_batches.insert(self.next_batch() as u32);
+            (not_matched, unsettled) = Default::default();
+        }
         texts.into_iter().for_each(|it| self.texts.push(&self.terms, it));
         let matched = RoaringBitmap::from_iter(matches.iter().map(|it| it.agent.0)) | matched_again;
         let answered = failed.values().fold(&matched | &not_matched, |all, it| all | it);
@@ -321,6 +333,7 @@ impl Results {
         }
         matches.into_iter().for_each(|it| self.add_value(it));
         for (agent, wait) in waiting {
+            let wait = if too_old.contains(agent.0) { Wait::Upgrade } else { wait };
             self.waiting.insert(agent, wait);
             let reasons = self.reasons.entry(agent).or_default();
             *reasons = reasons.saturating_add(1);

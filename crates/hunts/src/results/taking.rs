@@ -48,7 +48,7 @@ impl Results {
         self.is_owed_by(agent).then(|| Ask {
             terms: self.asked.1.clone(),
             age_s: (now_s + 1 - self.terms.started_s).try_into().unwrap_or(0),
-            wants_signature: self.signed < SIGNED_MATCHES && self.has_first_wording(),
+            wants_signature: self.signed < SIGNED_MATCHES,
             spell,
         })
     }

@@ -2,7 +2,7 @@
 
 use tallyproof_hunts::{
     Batch, Followed, Hosts, Limits, Outcome, Patience, Results, Revised, RowState, Sent, Settle,
-    Standing, Terms,
+    Standing, Terms, Wait,
 };
 use tallyproof_registry::{AgentId, Bytes};
 use tallyproof_sketch::ListVersion;
@@ -263,13 +263,33 @@ fn a_cleared_host_that_is_asked_anew_gets_a_second_row_and_its_first_stays_clear
 }
 
 #[test]
-fn no_match_is_signed_under_a_wider_question_than_the_hunt_shows() {
-    for (expression, is_signed) in [("has(skimmer)", true), ("has(skimmer) || bad", false)] {
-        let mut hunt = cleared();
-        revise(&mut hunt, expression);
-        let ask = hunt.ask(TILL, STARTED_S, tallyproof_hunts::Spell::All).unwrap();
-        assert_eq!(ask.wants_signature, is_signed);
-    }
+fn a_match_is_asked_to_sign_a_wider_question_too() {
+    let mut hunt = cleared();
+    revise(&mut hunt, "has(skimmer) || bad");
+    assert!(hunt.ask(TILL, STARTED_S, tallyproof_hunts::Spell::All).unwrap().wants_signature);
+}
+
+#[test]
+fn a_querier_that_knows_of_no_revision_saves_answers_to_the_first_terms_and_its_noes_do_not_count()
+{
+    let mut hunt = hunt(Settle::USUAL, true);
+    let first = hunt.terms.clone();
+    revise(&mut hunt, "has(skimmer) || bad");
+    hunt.add(Batch { not_matched: [0].into(), oldest_believed: None, ..hunt.empty_batch(0) });
+    assert_eq!(hunt.terms_of_batch(hunt.next_batch() - 1), first);
+    assert_eq!(save(&mut hunt), [0, 0, 0, 1]);
+    assert_eq!(answer(&mut hunt, Outcome::NoMatch, at(60, -9000)), [0, 1, 0, 0]);
+    assert_eq!(hunt.terms_of_batch(hunt.next_batch() - 1), hunt.terms);
+}
+
+#[test]
+fn a_wait_for_an_upgrade_is_saved_in_words_that_the_first_release_can_read() {
+    let mut hunt = hunt(Settle::WhileOpen, false);
+    hunt.take(TILL, Outcome::Waiting(Wait::Upgrade), at(0, -9000));
+    let batch = hunt.draft(STARTED_S, Limits::ONE_HUNT, |_| None);
+    assert_eq!(batch.waiting, [(TILL, Wait::Facts)]);
+    hunt.add(batch);
+    assert_eq!((hunt.waiting[&TILL], hunt.has_unsaved()), (Wait::Upgrade, false));
 }
 
 #[test]

@@ -409,7 +409,7 @@ fn a_cleared_host_that_matches_a_revised_list_is_told_of_again_with_a_row_that_v
 
 #[test]
 fn a_hunt_until_no_asks_about_a_kind_that_its_advisorys_publisher_adds_and_nobody_else_may() {
-    let rig = Rig::start(3, 1, 1);
+    let mut rig = Rig::start(3, 1, 1);
     let [ann, bob] = ["ann", "bob"].map(|it| rig.client_for(it, &["--role", "analyst"]));
     let addresses = json!({"kind": "addresses", "entries": ["192.0.2.7"]});
     ann.put("/v1/lists/aa27", &addresses).unwrap().success().unwrap();
@@ -440,7 +440,16 @@ fn a_hunt_until_no_asks_about_a_kind_that_its_advisorys_publisher_adds_and_nobod
             && short["asks"].as_str().is_some_and(|it| it.contains("in lists.aa27_domains"))
             && long["warnings"].to_string().contains("does not fit")
     });
+    rig.add(&["h1".into()]);
+    let hunt = await_field(&rig, "short", "matched", 2);
+    verified_rows(&rig, "short");
+    let proven = rig.run(&["verify", "rows.jsonl", "--fleet", "fleet.json", "--json"]);
+    let proven: Value = proven.parse().unwrap();
+    assert_eq!((&proven["hunt"]["where"], &proven["signed"]), (&hunt["where"], &json!(["h0"])));
+    assert_eq!(proven["other_questions"], json!({ hunt["asks"].as_str().unwrap(): ["h1"] }));
     rig.run(&["report", "--hunt", "short", "--output", "report.html"]);
+    let page = fs::read_to_string(rig.path("report.html")).unwrap();
+    assert!(page.contains("Hosts that signed a match of another question (1)"));
     assert!(rig.run(&["verify", "report.html"]).starts_with("Valid report: 1 hunt"));
 }
 

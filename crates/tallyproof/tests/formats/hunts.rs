@@ -1,6 +1,6 @@
 use tallyproof_hunting::calls_end::End;
 use tallyproof_hunting::report::Reasons;
-use tallyproof_hunts::{Batch, Followed, Hosts, Revised};
+use tallyproof_hunts::{Batch, Hosts, Revised};
 
 use crate::examples::Examples;
 use crate::samples::Samples;
@@ -31,9 +31,11 @@ fn a_hunts_stored_rows_change_only_with_their_versions() {
 fn a_batch_of_version_1_is_the_start_of_one_of_version_2() {
     let batch: Batch = examples().one();
     assert!(batch.followed.revised.is_some() && batch.oldest_believed.is_some());
-    let added = postcard::to_stdvec(&(&batch.followed, batch.oldest_believed)).unwrap();
+    let added = (&batch.followed, batch.oldest_believed, &batch.too_old);
+    let added = postcard::to_stdvec(&added).unwrap();
     let whole = postcard::to_stdvec(&batch).unwrap();
     let old: Batch = postcard::from_bytes(whole.strip_suffix(&added[..]).unwrap()).unwrap();
-    let expected = Batch { followed: Followed::default(), oldest_believed: None, ..batch };
+    let (followed, oldest_believed, too_old) = Default::default();
+    let expected = Batch { followed, oldest_believed, too_old, ..batch };
     assert_eq!(format!("{old:?}"), format!("{expected:?}"));
 }

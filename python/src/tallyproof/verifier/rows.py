@@ -1,7 +1,7 @@
 """A hunt's rows, and the check of their hosts' signatures that docs/hunts.md gives."""
 
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from hashlib import sha256
 from typing import Any
@@ -43,17 +43,24 @@ class CheckedRows(NeitherTrueNorFalse):
     select: str | None
     started_at: datetime
     signed: tuple[str, ...]
-    """The hosts that signed their match and its value. There is at least one."""
+    """The hosts that signed their match of `where` and its value. There is at least one."""
     unsigned: int
     """How many more rows there are, which rest on the queriers' word."""
     fleet_key: str
+    other_questions: dict[str, tuple[str, ...]] = field(default_factory=dict, hash=False)
+    """The signers of each other `where`, which a hunt asks once its advisory has gained a list."""
 
     def __str__(self) -> str:
-        hosts = f"{len(self.signed):,} host{'' if len(self.signed) == 1 else 's'}"
+        count = len(set(self.signed).union(*self.other_questions.values()))
+        hosts = f"{count:,} host{'' if count == 1 else 's'}"
         lines = [f"Valid rows of a hunt: {hosts} signed a match", f"Fleet key: {self.fleet_key}"]
         if self.unsigned:
             lines.append(f"{self.unsigned:,} more rows are not signed, and rest on the queriers' word.")
-        return "\n".join([*lines, "This cannot prove that no row was left out."])
+        lines.append("This cannot prove that no row was left out.")
+        if self.other_questions:
+            questions = {self.where: self.signed} | self.other_questions
+            lines += [f"{len(names):,} signed {where!r}" for where, names in questions.items()]
+        return "\n".join(lines)
 
 
 def verify_rows(rows: Iterable[Row | Json], fleet: Json | Registry, fleet_key: str | None = None) -> CheckedRows:
@@ -63,7 +70,7 @@ def verify_rows(rows: Iterable[Row | Json], fleet: Json | Registry, fleet_key: s
     trusted = registry.trusted_key(fleet_key)
     states: dict[tuple[str, object], str] = {}
     unsigned = 0
-    signers: list[str] = []
+    signers: dict[str, dict[object, str]] = {}
     terms: Json = {}
     for number, given in enumerate(rows, 1):
         try:
@@ -77,14 +84,16 @@ def verify_rows(rows: Iterable[Row | Json], fleet: Json | Registry, fleet_key: s
                 if row.proof is not None:
                     check_proof(row, row.proof, registry)
                     terms = terms or row.proof["hunt"]
-                    require(terms == row.proof["hunt"] | {"lists": terms["lists"]}, "it is from another hunt")
+                    revisable = {"where": terms["where"], "lists": terms["lists"]}
+                    require(terms == row.proof["hunt"] | revisable, "it is from another hunt")
                     started_at = datetime.fromtimestamp(terms["started_s"], UTC)
-                    if earlier is None:
-                        signers.append(row.host)
+                    signers.setdefault(row.proof["hunt"]["where"], {})[machine] = row.host
         except (Rejected, msgspec.ValidationError) as reason:
             raise Rejected(f"row {number}: {reason}") from reason
     require(signers, "no row is signed")
-    return CheckedRows(terms["where"], terms["select"], started_at, tuple(signers), unsigned, trusted)
+    others = {where: tuple(hosts.values()) for where, hosts in signers.items()}
+    first = others.pop(terms["where"])
+    return CheckedRows(terms["where"], terms["select"], started_at, first, unsigned, trusted, others)
 
 
 def check_proof(row: Row, proof: Json, registry: Registry) -> None:

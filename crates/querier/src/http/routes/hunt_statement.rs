@@ -115,6 +115,7 @@ fn findings(
             key: registry.agents[it.agent.index()].key,
             value: canonical(value.get()).filter(|_| has_value).unwrap_or_default() + more,
             signature: it.signature,
+            asked: Some(it.hunt.expression).filter(|it| *it != hunt.summary.expression),
             lists: Some(it.hunt.lists).filter(|it| *it != hunt.lists),
             has_ended: state != RowState::Matched,
         }));

@@ -1,6 +1,6 @@
 //! A hunt's rows: exporting them, and checking their signatures offline.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Write};
 use std::path::Path;
@@ -23,8 +23,11 @@ const ROWS_AT_ONCE: usize = 1000;
 #[derive(Serialize)]
 pub struct Proven {
     hunt: Terms,
-    /// The hosts whose signatures are valid.
+    /// The hosts whose signatures on that `where` are valid.
     signed: Vec<String>,
+    /// The same for each other `where`, which a hunt asks once its advisory has gained a list.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    other_questions: BTreeMap<String, Vec<String>>,
     /// How many other rows there are.
     unsigned: u64,
     fleet_key: Bytes<32>,
@@ -78,15 +81,15 @@ pub fn are_in(file: &Path) -> bool {
 }
 
 pub fn verify(file: &Path, registry: &Registry, fleet_key: Bytes<32>) -> Result<Proven> {
-    let (mut hunt, mut signed, mut hosts) = (None, Vec::new(), HashMap::new());
-    let mut unsigned = 0;
+    let (mut hunt, mut hosts, mut listed) = (None, HashMap::new(), HashSet::new());
+    let (mut questions, mut unsigned) = (BTreeMap::<_, Vec<_>>::new(), 0);
     for (number, row) in
         (1..).zip(serde_json::Deserializer::from_reader(open(file)?).into_iter::<Row>())
     {
         let row = row.with_context(|| format!("cannot read row {number}"))?;
         // A name may have been revoked, and given to another machine.
         let machine = (row.host.clone(), row.proof.as_ref().map(|it| it.agent));
-        let earlier = hosts.insert(machine, row.state);
+        let earlier = hosts.insert(machine.clone(), row.state);
         let may_match_anew = earlier.is_none_or(|it| it == RowState::Cleared);
         ensure!(may_match_anew, "row {number} is a second one for {:?}", row.host);
         if let Some(terms) = row.verify(registry).map_err(|it| anyhow!("row {number}: {it}"))? {
@@ -94,12 +97,16 @@ pub fn verify(file: &Path, registry: &Registry, fleet_key: Bytes<32>) -> Result<
                 hunt.get_or_insert_with(|| terms.clone()).is_same_hunt(terms),
                 "row {number} is from another hunt"
             );
-            signed.extend(earlier.is_none().then_some(row.host));
+            if listed.insert((machine, terms.expression.clone())) {
+                questions.entry(terms.expression.clone()).or_default().push(row.host);
+            }
         } else {
             unsigned += 1;
         }
     }
-    Ok(Proven { hunt: hunt.context("no row is signed")?, signed, unsigned, fleet_key })
+    let hunt: Terms = hunt.context("no row is signed")?;
+    let signed = questions.remove(&hunt.expression).unwrap_or_default();
+    Ok(Proven { hunt, signed, other_questions: questions, unsigned, fleet_key })
 }
 
 fn open(file: &Path) -> io::Result<impl BufRead> {
@@ -108,9 +115,11 @@ fn open(file: &Path) -> io::Result<impl BufRead> {
 
 impl Proven {
     pub fn lines(&self) -> Vec<String> {
-        let Self { hunt: Terms { expression, select, started_s, .. }, signed, unsigned, fleet_key } =
-            self;
-        let hosts = plural(signed.len() as u64, "host");
+        let Self { hunt, signed, other_questions, unsigned, fleet_key } = self;
+        let Terms { expression, select, started_s, .. } = hunt;
+        let questions = || [(expression, signed)].into_iter().chain(other_questions);
+        let hosts = HashSet::<_>::from_iter(questions().flat_map(|it| it.1));
+        let hosts = plural(hosts.len() as u64, "host");
         let mut lines = vec![paint(GREEN, format!("Valid rows of a hunt: {hosts} signed a match"))];
         lines.push(format!("Fleet key: {fleet_key}"));
         if *unsigned > 0 {
@@ -127,12 +136,12 @@ impl Proven {
             "\nStarted at {}",
             jiff::Timestamp::from_second(*started_s).unwrap_or_default()
         ));
-        lines.push(format!("where  {}", harmless(expression)));
-        lines.extend(select.iter().map(|it| format!("select {}", harmless(it))));
-        lines.extend(wrap(
-            "  ",
-            Vec::from_iter(signed.iter().map(|it| harmless(it))).iter().map(String::as_str),
-        ));
+        for (expression, signed) in questions() {
+            lines.push(format!("where  {}", harmless(expression)));
+            lines.extend(select.iter().map(|it| format!("select {}", harmless(it))));
+            let names = Vec::from_iter(signed.iter().map(|it| harmless(it)));
+            lines.extend(wrap("  ", names.iter().map(String::as_str)));
+        }
         lines
     }
 }

@@ -128,10 +128,13 @@ impl CheckedHunt {
         );
         let (signed, mut agents) =
             (statement.findings.iter().flat_map(|it| &it.signed), HashSet::new());
-        for SignedMatch { host, agent, key, value, signature, lists, .. } in signed {
+        for SignedMatch { host, agent, key, value, signature, asked, lists, .. } in signed {
             ensure!(agents.insert(*agent), "{host:?} has signed twice");
-            let terms =
-                Terms { lists: lists.as_ref().unwrap_or(&terms.lists).clone(), ..terms.clone() };
+            let terms = Terms {
+                expression: asked.as_ref().unwrap_or(&terms.expression).clone(),
+                lists: lists.as_ref().unwrap_or(&terms.lists).clone(),
+                ..terms.clone()
+            };
             let is_valid = key.verify(&terms.signed_bytes(*agent, value), signature);
             ensure!(is_valid, "{host:?} did not sign this match with this value");
         }

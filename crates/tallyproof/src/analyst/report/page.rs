@@ -1,6 +1,8 @@
 //! Draws a report from `templates/`. Nothing here may depend on the machine, its clock or its time
 //! zone, since the reader's machine must draw the very same page.
 
+use std::collections::BTreeMap;
+
 use anyhow::Result;
 use askama::Template;
 use tallyproof_api::explain::{self, Tone};
@@ -113,6 +115,17 @@ fn signed_matches(findings: &Findings, have_ended: bool) -> Vec<&SignedMatch> {
     let mut signed = Vec::from_iter(findings.signed.iter().filter(|it| it.has_ended == have_ended));
     signed.sort_by_key(|it| &it.host);
     signed
+}
+
+/// Each `where` but the hunt's own that hosts signed, with their names.
+fn other_questions(findings: &Findings) -> BTreeMap<&str, Vec<&str>> {
+    let mut questions = BTreeMap::<_, Vec<_>>::new();
+    for SignedMatch { host, asked, .. } in &findings.signed {
+        if let Some(asked) = asked {
+            questions.entry(asked.as_str()).or_default().push(host.as_str());
+        }
+    }
+    questions
 }
 
 fn short_value(json: &str) -> String {
