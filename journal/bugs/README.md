@@ -487,54 +487,68 @@ Models found these, in `57f6bfec` or in the fixes since. [What the fixes cost](.
 
 | Bug | State |
 |---|---|
-| [A cleared host that matches a revised list keeps its first value](r4-second-match-keeps-its-first-value.md) | open |
-| [A host with a gap in its list is in no other group's interval](r4-gap-is-in-no-other-group.md) | open |
 | [A jar that has its artifact's name nowhere in it is denied](r4-jar-without-its-name.md) | open |
-| [A large backup keeps its host from denying any library](r4-large-backup-spoils-every-no.md) | open |
-| [A library in a tar in xz is denied](r4-tar-in-xz.md) | open |
+| [A library in the image of a disk is denied](r4-library-in-a-disk-image.md) | open |
 | [A long monitor stops when its advisory gains a list](r4-long-monitor-stops-as-its-advisory-grows.md) | open |
 | [A mended host fails if another vendor names its package differently](r4-another-vendors-name.md) | open |
-| [A mended host matches the record for another module stream](r4-module-streams.md) | open |
-| [A number that osquery logs as a number is denied as text](r4-osquery-number-against-text.md) | open |
-| [A record with Go's `custom_ranges` means every version](r4-go-custom-ranges.md) | open |
-| [After a restore, a monitor fires by an earlier question](r4-restore-fires-by-an-earlier-question.md) | open |
-| [One flaw's entry hides that another's record left a release out](r4-one-flaw-hides-a-left-out-release.md) | open |
-| [One old agent makes a grouped answer `incomplete`](r4-old-agent-leaves-groups-incomplete.md) | open |
 | [Relays can hide the matches of an answer that was lost with its sweeper](r4-unsaved-answer-teaches-no-successor.md) | open |
 | [`matches` denies a cut name in a row with no column of a process](r4-pattern-against-a-cut-name.md) | open |
+| [A mended host matches the record for another module stream](r4-module-streams.md) | partly fixed |
+| [A patched host failed for each package that Next.js carries](r4-vendored-copy-has-no-version.md) | partly fixed |
+| [A querier that is resumed on a clock that ran on votes as if it had forgotten nothing](r4-resumed-on-a-clock-that-ran-on.md) | partly fixed |
+| [A repeat with no change ID undoes somebody's later change](r4-repeat-with-no-id.md) | partly fixed |
+| [A rollback that loses only the last minutes' answers is not noticed](r4-rollback-of-minutes-is-not-noticed.md) | partly fixed |
 | [A script that ran was recorded only with its interpreter's hash](r4-scripts-hash-denied.md) | partly fixed |
+| [After a restore, a revoked match did not hold its alarm open](r4-revoked-match-after-a-restore.md) | partly fixed |
 | [Any analyst could change the lists of a monitor with a long question](r4-long-monitor-lost-the-guard-of-its-lists.md) | partly fixed |
+| [Changes are lost in a restore if the 16 oldest relays were all cut off](r4-only-the-oldest-relays-keep-changes.md) | partly fixed |
+| [Changes that are made before any keepsake is back reach none](r4-changes-before-any-keepsake-is-back.md) | partly fixed |
 | [Every answer of a large, healthy fleet said that the direct path was down](r4-every-answer-doubted-the-direct-path.md) | partly fixed |
 | [One token's large answers or stalled uploads stopped everybody](r4-bytes-were-not-charged.md) | partly fixed |
-| [Two of the fixes of restores had costs that nobody meant](r4-restore-fixes-regressions.md) | partly fixed |
 | [`session end --made end` spared what a person made under another name](r4-made-under-another-name.md) | partly fixed |
+| [A busy sweeper took its own delay for the stores'](r4-own-delay-taken-for-the-fleets.md) | fixed |
+| [A cleared host that matched a revised list kept its first value](r4-second-match-keeps-its-first-value.md) | fixed |
 | [A closed hunt was read with the present state](r4-closed-hunts-read-with-the-present.md) | fixed |
 | [A connection that sent nothing in the period was denied](r4-quiet-connection-denied.md) | fixed |
+| [A container that used rpm kept its host from saying no](r4-container-that-uses-rpm.md) | fixed |
 | [A container's packages were denied](r4-containers-packages.md) | fixed |
 | [A cut name was taken for the whole, in `seen` and in osquery's rows](r4-cut-name-taken-for-whole.md) | fixed |
 | [A domain lost its spellings if files have its ending too](r4-domain-with-a-files-ending.md) | fixed |
 | [A feed's range became its ends, and a saved e-mail's address became another](r4-ranges-over-two-lines-and-saved-mail.md) | fixed |
+| [A flood of questions cost the queriers their majority](r4-flood-cost-the-majority.md) | fixed |
 | [A host said no to an advisory that left out its release](r4-release-that-an-advisory-leaves-out.md) | fixed |
+| [A host with a gap in its list was in no other group's interval](r4-gap-is-in-no-other-group.md) | fixed |
 | [A host with an open run or a clone was certainly clean in a grouped question](r4-doubted-host-is-clean-in-a-group.md) | fixed |
 | [A host with no UDP had tunnels only to the URLs that it was enrolled with](r4-tunnels-miss-queriers.md) | fixed |
 | [A hunt called its webhook after its admin was revoked, or it was stopped](r4-hunts-webhook-outlives-its-end.md) | fixed |
 | [A hunt ended on a no from a host that was starting or shutting down](r4-hunts-closed-on-a-passing-no.md) | fixed |
+| [A hunt kept old agents' no's across an upgrade](r4-hunt-kept-noes-from-before-the-upgrade.md) | fixed |
 | [A hunt took an old reply for a new one](r4-hunts-took-old-replies.md) | fixed |
 | [A hunt with `--until-no` ended while hosts matched](r4-until-no-ended-with-work-left.md) | fixed |
 | [A hunt's rows showed a sensitive fact, and had other rules of their own](r4-hunts-rows-had-their-own-rules.md) | fixed |
 | [A jar was denied under the name that it is shipped with](r4-jar-under-its-shipped-name.md) | fixed |
 | [A kept store is read by the backup's retention period](r4-kept-store-by-the-backups-retention.md) | fixed |
+| [A large backup keeps its host from denying any library](r4-large-backup-spoils-every-no.md) | fixed |
 | [A large jar that a server still ran counted as mended](r4-large-open-jar.md) | fixed |
 | [A late keepsake undoes a choice of the backup's own value](r4-late-keepsake-undoes-the-backups-value.md) | fixed |
+| [A late keepsake undoes a relay's address, or a choice that is made while its edit waits](r4-keepsake-undoes-a-relays-address.md) | fixed |
+| [A late record was complete although its hosts did not know their new relays](r4-late-record-complete-after-a-move.md) | fixed |
 | [A leader that could not be called, or had a slow disk, stayed leader](r4-leader-that-cannot-be-called.md) | fixed |
+| [A library in a tar in xz is denied](r4-tar-in-xz.md) | fixed |
+| [A list of work missed its advisory's new list, and a new indicator](r4-hunt-missed-a-new-list-or-indicator.md) | fixed |
 | [A map of packages lost members, and a flaw from version 0 left out Go's pseudo-versions](r4-map-of-packages-lost-members.md) | fixed |
 | [A map that held a gap, and infinity, were given as exact values](r4-part-given-as-a-whole-value.md) | fixed |
 | [A match that was moved out of a hunt's scope was shown as cleared](r4-moved-match-cleared-by-its-labels.md) | fixed |
 | [A match's signed row vanished once it was cleaned, moved or revoked](r4-hunts-hid-signed-rows.md) | fixed |
 | [A notice lapsed at once, just after all the clocks had stepped forward](r4-notice-lapsed-after-a-step-of-the-clocks.md) | fixed |
+| [A number that osquery logs as a number is denied as text](r4-osquery-number-against-text.md) | fixed |
 | [A package that another had copied in was denied](r4-vendored-npm-package.md) | fixed |
+| [A package that was called as a note is was passed over](r4-package-called-as-a-note.md) | fixed |
+| [A power cut could leave a confirmed change only in the logs](r4-applying-was-not-synced.md) | fixed |
 | [A process's name took in a sensitive argument](r4-name-took-in-an-argument.md) | fixed |
+| [A querier whose history has parted does not say so](r4-parted-querier-does-not-say-why.md) | fixed |
 | [A receiver that hung stopped the fleet's questions](r4-hung-webhook.md) | fixed |
+| [A record with Go's `custom_ranges` means every version](r4-go-custom-ranges.md) | fixed |
 | [A repeat got a final 400 in place of its saved answer](r4-repeat-is-refused-after-a-withdrawal.md) | fixed |
 | [A restore turns a hunt's match into a clean result](r4-restore-cleans-a-hunt.md) | fixed |
 | [A restore undoes `querier move`](r4-restore-undoes-querier-moves.md) | fixed |
@@ -547,6 +561,7 @@ Models found these, in `57f6bfec` or in the fixes since. [What the fixes cost](.
 | [A time or a number was compared as text, and a SHA-256 with a list of MD5s](r4-times-and-numbers-as-text.md) | fixed |
 | [A tunnel never followed its querier to a new URL](r4-tunnel-kept-its-first-url.md) | fixed |
 | [Advisories for Go could only say no](r4-go-placeholders.md) | fixed |
+| [After a restore, a monitor fired by an earlier question](r4-restore-fires-by-an-earlier-question.md) | fixed |
 | [After a restore, a reworded monitor fires for its old question's matches](r4-restore-keeps-a-reworded-monitors-matches.md) | fixed |
 | [After a restore, heartbeats said `ok` during an alarm](r4-heartbeat-from-a-backup.md) | fixed |
 | [After a restore, one passing no cleared a match](r4-restore-cleared-a-relapsed-match.md) | fixed |
@@ -559,27 +574,35 @@ Models found these, in `57f6bfec` or in the fixes since. [What the fixes cost](.
 | [An archive was opened only if its name said so](r4-archive-known-by-its-name.md) | fixed |
 | [An idle sweep could spoil the scene of a test of clones](r4-idle-sweep-races-a-test.md) | fixed |
 | [An unpacked jar was denied](r4-unpacked-classes.md) | fixed |
+| [Both clients ignored `Retry-After`](r4-retry-after-ignored.md) | fixed |
 | [Calls that were owed were dropped within their day](r4-owed-calls-dropped.md) | fixed |
 | [Damage to another change emptied later hunts](r4-damage-emptied-later-hunts.md) | fixed |
+| [Every part of a large store polled its whole segment](r4-every-part-polled-the-whole-segment.md) | fixed |
 | [Folders under /home were taken for users](r4-folders-taken-for-users.md) | fixed |
 | [Hosts that the lab's judge took for down were running](r4-absent-hosts-answer-in-the-lab.md) | fixed |
 | [Hunts expired by a rule of their own](r4-hunts-expired-by-their-own-rule.md) | fixed |
+| [Late records were complete after a freeze, and incomplete for no reason](r4-late-records-did-not-know-the-time.md) | fixed |
 | [Libraries in some tar archives were denied](r4-forms-of-tar.md) | fixed |
 | [Looking at a cleaned host erased its saved report of files](r4-report-of-files-is-overwritten.md) | fixed |
 | [Old agents gave a certain no to questions that are true](r4-old-agents-say-no.md) | fixed |
 | [One bad hunt stopped all, and other faults of many or large hunts](r4-one-bad-hunt-stopped-all.md) | fixed |
 | [One container kept its host from denying any package](r4-container-spoils-the-hosts-no.md) | fixed |
 | [One damaged archive kept a host from denying any library](r4-one-archive-spoils-every-no.md) | fixed |
+| [One flaw's entry hides that another's record left a release out](r4-one-flaw-hides-a-left-out-release.md) | fixed |
+| [One old agent made a grouped answer `incomplete`](r4-old-agent-leaves-groups-incomplete.md) | fixed |
 | [One small archive, or many small files, ended every scan for libraries](r4-scanner-out-of-memory.md) | fixed |
 | [Python asked another fleet than the command line](r4-python-asks-another-fleet.md) | fixed |
 | [Removed relays that still run keep a restore locked](r4-removed-relays-lock-a-restore.md) | fixed |
 | [Revoking an infected host ended its alarm](r4-revoked-match-ends-its-alarm.md) | fixed |
 | [The SSH keys of a directory service's users were denied](r4-keys-of-directory-users.md) | fixed |
+| [The console spoke for hosts that were not asked](r4-console-spoke-for-hosts-not-asked.md) | fixed |
 | [The end of a range of one address was joined to the next range](r4-range-joined-to-the-next.md) | fixed |
 | [The scanner was named `exe`](r4-scanner-named-exe.md) | fixed |
 | [The warning that a change was not kept is missing, or false](r4-not-kept-warning-missing-or-false.md) | fixed |
+| [Two of the fixes of restores had costs that nobody meant](r4-restore-fixes-regressions.md) | fixed |
 | [`--made end` spared a token that the thief had rotated under 0.2.1](r4-rotated-before-the-upgrade.md) | fixed |
 | [`NO_PROXY` ignored ranges of addresses, and webhooks had other rules](r4-no-proxy-ranges.md) | fixed |
+| [`host facts` left out `libraries`, with no gap](r4-host-facts-lack-libraries.md) | fixed |
 
 ## Still open
 
