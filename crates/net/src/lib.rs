@@ -27,6 +27,9 @@ pub use crate::{
     waker::Waker,
 };
 
+/// Takes a datagram with its sender, and when it came if that is known.
+pub type TakeDated<'a> = dyn FnMut(Option<Instant>, SocketAddr, &[u8]) + 'a;
+
 /// Carries datagrams. The lab wraps one to lose and delay them.
 pub trait Link {
     /// Sends everything in the outbox. A datagram that cannot be sent is lost, like any other.
@@ -44,7 +47,7 @@ pub trait Link {
     fn receive_dated(
         &mut self,
         until: Option<Instant>,
-        each: &mut dyn FnMut(Option<Instant>, SocketAddr, &[u8]),
+        each: &mut TakeDated<'_>,
     ) -> io::Result<()> {
         self.receive(until, &mut |from, bytes| each(None, from, bytes))
     }

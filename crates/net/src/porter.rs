@@ -17,7 +17,7 @@ use std::{
 
 use tallyproof_protocol::{Outbox, wire::is_on_uplink};
 
-use crate::{Link, Waker};
+use crate::{Link, TakeDated, Waker};
 
 /// What may wait from the relays, and from the path with no relay. More is lost, as at a full socket.
 const MOST_BYTES: [usize; 2] = [32 << 20, 4 << 20];
@@ -63,7 +63,7 @@ struct Arrived {
 }
 
 impl Arrived {
-    fn hand_over(&mut self, each: &mut dyn FnMut(Option<Instant>, SocketAddr, &[u8])) {
+    fn hand_over(&mut self, each: &mut TakeDated<'_>) {
         let all = self.datagrams.iter().zip(&self.times);
         all.for_each(|(it, &came)| each(Some(came), it.to, it.bytes));
         self.datagrams.clear();
@@ -146,7 +146,7 @@ impl Link for Porter {
     fn receive_dated(
         &mut self,
         until: Option<Instant>,
-        each: &mut dyn FnMut(Option<Instant>, SocketAddr, &[u8]),
+        each: &mut TakeDated<'_>,
     ) -> io::Result<()> {
         let trays = self.shared.trays();
         let rest = (!trays.arrived[1].times.is_empty()).then_some(self.rests_until);

@@ -66,7 +66,9 @@ use crate::{
     Dated, Node, Outbox, Time,
     farewell::Farewells,
     tuning::TUNING,
-    wire::{Announcement, Definitions, Down, Frame, FromAgent, Hint, Kind, Prompt, Sweep, Up},
+    wire::{
+        Announcement, Definitions, Down, Fill, Frame, FromAgent, Hint, Kind, Prompt, Sweep, Up,
+    },
 };
 
 /// How long after its start a sweep still takes receipts.
@@ -234,6 +236,7 @@ impl Querier {
         let came_alone = self.queue.len() == 0 && self.has_no_caller();
         let request = Request {
             callers: vec![(ticket, unix_ms)],
+            weight: Fill::weight(&prompt),
             prompt,
             is_narrow: (1..scope.seats.len() / 2)
                 .contains(&scope.seats.iter().filter(|it| !it.is_empty()).count()),

@@ -131,7 +131,12 @@ impl Limits {
 
     /// The most queries for the next sweep of so many hosts.
     pub fn width_for(&self, hosts: usize) -> usize {
-        self.width().min((MOST_VERDICTS / hosts.max(1)).max(ALWAYS_FITTING))
+        self.width().min(Self::most_queries(hosts))
+    }
+
+    /// The most that the sweeper can take in at once.
+    pub fn most_queries(hosts: usize) -> usize {
+        (MOST_VERDICTS / hosts.max(1)).max(ALWAYS_FITTING)
     }
 
     pub fn width(&self) -> usize {

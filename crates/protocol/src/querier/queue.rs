@@ -31,6 +31,8 @@ pub struct Request {
     /// Each caller, and when it asked in Unix milliseconds. The sweep of an idle fleet has none.
     pub callers: Vec<(Ticket, u64)>,
     pub prompt: Prompt,
+    /// Its [`Fill::weight`].
+    pub weight: usize,
     pub scope: Arc<Scope>,
     /// Whether its scope leaves out most of the fleet.
     pub is_narrow: bool,
@@ -113,6 +115,11 @@ impl Queue {
         Some((times.clone().max()? + pauses * pause).min(times.min()? + PAUSES_TO_GATHER * pause))
     }
 
+    /// Whether the questions' text is likely to take several pages.
+    pub fn has_pages(&self) -> bool {
+        self.0.iter().map(|it| it.weight).sum::<usize>() > 3 * Form::Plain.max_bytes()
+    }
+
     pub fn first_asked_at(&self) -> Option<Time> {
         self.0.iter().map(|it| it.asked_at).min()
     }
@@ -142,12 +149,11 @@ impl Queue {
         let (mut places, mut alike) = (Vec::new(), HashMap::new());
         // Finding that a question does not fit can take a compression, so none as long is tried again.
         let mut too_heavy = [usize::MAX; 2];
-        for request @ Request { prompt, .. } in &self.0 {
+        for request @ &Request { ref prompt, weight, .. } in &self.0 {
             let nth = *alike.entry(request.key()).and_modify(|it| *it += 1).or_insert(0usize);
             let query = (request.key(), nth / usize::from(MAX_CALLERS));
             let place = *known.entry(query).or_insert_with(|| {
                 let limit = &mut too_heavy[usize::from(prompt.options.needs_fingerprints())];
-                let weight = Fill::weight(prompt);
                 let fits = fill.len() < queries && weight < *limit && fill.add(prompt);
                 *limit = if fits { *limit } else { weight.min(*limit) };
                 fits.then(|| fill.len() - 1)
@@ -170,7 +176,7 @@ impl Queue {
     pub fn room_for(&self, prompt: &Prompt, (sweeps, width): (usize, usize), form: Form) -> usize {
         let mut seen = HashSet::new();
         let queries = self.0.iter().filter(|it| seen.insert(it.key()));
-        let bytes: usize = queries.map(|it| Fill::weight(&it.prompt)).sum();
+        let bytes: usize = queries.map(|it| it.weight).sum();
         let by_size =
             (sweeps * form.max_bytes()).saturating_sub(bytes) / Fill::weight(prompt).max(1);
         by_size

@@ -11,7 +11,7 @@ use rand::RngExt;
 use super::{
     Querier,
     overload::Stage,
-    pace::{MODEST_WIDTH, Pace},
+    pace::{Limits, MODEST_WIDTH, Pace},
     queue::{Capacity, Request, Ticket},
     scope::Scope,
     sweep::OpenSweep,
@@ -23,7 +23,7 @@ use crate::{Time, tuning::TUNING, wire::Prompt};
 const IDLE_QUESTION: &str = "false";
 
 /// What a sweep needs beyond its half time: a round trip, its far stores and its witnesses.
-const TAIL: Duration = Duration::from_millis(2200);
+const TAIL: Duration = Duration::from_millis(1900);
 
 /// A sweep that has less time than this would look like an attack when that ran out.
 pub const LEAST_TIME: Duration = TUNING.lag.saturating_add(TUNING.long_patience);
@@ -39,10 +39,12 @@ pub const RECHECK_EVERY: Duration = Duration::from_secs(45);
 const LONGEST_HOLD: Duration = Duration::from_millis(800);
 
 impl Querier {
-    /// How long a sweep of the waiting questions needs for its answers.
+    /// How long a sweep of the waiting questions needs for its answers. Pages keep narrow links busy for longer.
     fn time_needed(&self) -> Duration {
         let queries = self.queue.len().min(self.capacity().queries);
-        LEAST_TIME.max(self.fleet.limits.half_time(self.topology.hosts.len(), queries) + TAIL)
+        let pages = if self.queue.has_pages() { TUNING.long_patience } else { Duration::ZERO };
+        LEAST_TIME
+            .max(self.fleet.limits.half_time(self.topology.hosts.len(), queries) + TAIL + pages)
     }
 
     /// How long the next sweep will keep the fleet busy.
@@ -100,10 +102,14 @@ impl Querier {
             free_at.fold(now.max(self.fleet.overload.until(Stage::Overloaded)), Time::max);
         let mut deadline = self.queue.first_asked_at().unwrap_or(now) + FULL_TIME;
         let (mut sweeps, mut queries) = (0, 0);
+        // The last sweep's witnesses come while the next hears its hosts.
+        let open =
+            self.sweeps.last().filter(|it| it.has_laggards()).map_or(0, |it| it.queries.len());
+        let beside = Limits::most_queries(hosts).saturating_sub(open);
         let is_owed_one = |sweeps| sweeps == 0 && self.has_no_caller();
         while queries == sweeps * full && (start + LEAST_TIME < deadline || is_owed_one(sweeps)) {
             let spare = (deadline - start).saturating_sub(TAIL);
-            let width = limits.width_within(hosts, spare).max(MODEST_WIDTH).min(full);
+            let width = limits.width_within(hosts, spare).min(beside).max(MODEST_WIDTH).min(full);
             (sweeps, queries) = (sweeps + 1, queries + width);
             (start, deadline) = (start + limits.clear_time(hosts, width), now + FULL_TIME);
         }
@@ -169,7 +175,11 @@ impl Querier {
         let needed = self.time_needed().max(last.spread + TUNING.flow_time);
         let at_last = self.queue.next_late(needed)?.max(
             all_started_at
-                + if load > 2 { limits.busy_for.min(TUNING.lag) * 3 / 4 } else { Duration::ZERO },
+                + if load > 2 && !self.queue.has_pages() {
+                    limits.busy_for.min(TUNING.lag) * 3 / 4
+                } else {
+                    Duration::ZERO
+                },
         );
         Some(wanted.max(if is_quiet {
             all_started_at
@@ -193,6 +203,7 @@ impl Querier {
             let idle = Request {
                 callers: Vec::new(),
                 prompt: IDLE_QUESTION.into(),
+                weight: 0,
                 scope: Scope::new(self.topology(), IDLE_QUESTION)
                     .expect("it reads no label")
                     .into(),

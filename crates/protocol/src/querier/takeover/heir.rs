@@ -13,7 +13,7 @@ use crate::{
     Time,
     querier::{Event, Querier, Scope, Ticket, Topology, queue::Request, sweep::OpenSweep},
     tuning::TUNING,
-    wire::{Frame, Kind, MAX_TAKEOVERS, SignedSweep, SweepId},
+    wire::{Fill, Frame, Kind, MAX_TAKEOVERS, SignedSweep, SweepId},
 };
 
 #[derive(Default)]
@@ -192,6 +192,7 @@ impl Querier {
         Request {
             callers: query.callers.iter().map(caller).collect(),
             prompt: query.prompt.clone(),
+            weight: Fill::weight(&query.prompt),
             scope: scope.into(),
             is_narrow: false,
             came_alone: query.came_alone,
