@@ -79,9 +79,14 @@ pub struct Line {
 impl View {
     /// For a leader that has applied all of its log, and has proposed nothing yet.
     pub fn next_mark(&self, leader: LeaderId, is_fresh: bool) -> Change {
-        let after = self.head.last_command.0.or(self.head.applied);
+        let after = self.end_of_term();
         Change::new()
             .append(TERMS, encode(&Mark { random: rand::random(), leader, after, is_fresh }))
+    }
+
+    /// It leaves out the next leader's blank entry, so that no term's end ever moves back.
+    fn end_of_term(&self) -> Option<LogId> {
+        self.head.last_command.0.or(self.head.applied)
     }
 
     pub fn line(&self) -> Result<Line, Fault> {
@@ -131,7 +136,7 @@ impl View {
 
     /// The latest, oldest first.
     pub fn terms(&self) -> Result<Vec<Term>, Fault> {
-        let (mut terms, mut end) = (Vec::new(), self.head.applied);
+        let (mut terms, mut end) = (Vec::new(), self.end_of_term());
         for row in self.latest_marks()? {
             let Mark { random, after, is_fresh, .. } = decode(&row.value)?;
             let last = end.index().unwrap_or(0).max(row.revision);

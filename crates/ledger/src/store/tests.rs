@@ -492,6 +492,24 @@ fn line_of(terms: &[(u64, u64)], unapplied: usize, marks: &mut BTreeMap<LogId, C
 }
 
 #[test]
+fn a_change_of_leader_never_moves_the_end_of_a_term_back() {
+    let (_dir, store) = fresh();
+    let mark = || {
+        let leader_id = Vote::new(1, 1).leader_id;
+        Command::change(store.view().unwrap().next_mark(leader_id, false)).unwrap()
+    };
+    let first_term = || store.view().unwrap().terms().unwrap()[0];
+    apply(&store, &mark());
+    apply(&store, &save(1, "key"));
+    let log_id = LogId::new(Vote::new(2, 2).leader_id, 3);
+    store.apply(&Entry { log_id, payload: EntryPayload::Blank }).unwrap();
+    let before_the_next_mark = first_term();
+    apply(&store, &mark());
+    assert_eq!(first_term(), before_the_next_mark);
+    assert_eq!(first_term().last, 2);
+}
+
+#[test]
 fn only_what_was_committed_makes_another_history() {
     let marks = &mut BTreeMap::new();
     let ours = line_of(&[(1, 2), (3, 2)], 0, marks);
