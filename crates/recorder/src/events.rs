@@ -21,6 +21,7 @@ const OF_A_SCRIPT: u32 = 32;
 const HAS_DIRECTORY: u32 = 64;
 
 /// Its times are milliseconds since boot.
+#[expect(clippy::large_enum_variant, reason = "each is taken apart as soon as it is made")]
 pub enum Event {
     /// With its script, if the kernel has put an interpreter in that one's place.
     Ran(Run, Option<Call>),

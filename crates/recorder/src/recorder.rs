@@ -159,11 +159,12 @@ impl Recorder {
             match self.kernel.next_event()? {
                 None => break,
                 Some(Event::Ran(run, script)) => {
-                    match script.map(|it| self.seeker.0.try_send((run.clone(), it))) {
-                        None => {}
-                        Some(Ok(())) => self.sought.push_back(Instant::now()),
-                        Some(Err(TrySendError::Full(it) | TrySendError::Disconnected(it))) => {
-                            self.hashes.record(it.1.without_a_file().run_by(&run), processes);
+                    if let Some(call) = script {
+                        match self.seeker.0.try_send((run.clone(), call)) {
+                            Ok(()) => self.sought.push_back(Instant::now()),
+                            Err(TrySendError::Full(it) | TrySendError::Disconnected(it)) => {
+                                self.hashes.record(it.1.without_a_file().run_by(&run), processes);
+                            }
                         }
                     }
                     self.hashes.record(run, processes);

@@ -21,6 +21,7 @@ use crate::scripts::{self, Call, Scripts};
 /// Well within the slack of [`Kind::Processes`](tallyproof_history::Kind).
 const PAUSE: Duration = Duration::from_secs(20);
 
+#[expect(clippy::large_enum_variant, reason = "nearly all are runs")]
 pub enum Found {
     Run(Run),
     /// Every process that was running then has been sent, or has ended.
