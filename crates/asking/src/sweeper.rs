@@ -19,7 +19,7 @@ use tallyproof_membership::clones::{Clones, Listened, Newcomer};
 use tallyproof_membership::presence::hosts::LastSweep;
 use tallyproof_membership::registry::Fleet;
 use tallyproof_overlay::known_paths;
-use tallyproof_overlay::{self as overlay, Asker, Overlay, WatchId};
+use tallyproof_overlay::{self as overlay, Asker, Overlay, WatchId, Watched};
 use tallyproof_protocol::forwarding::{
     self, Circumstances, Forwarding, OVERTIME, Refused, Step, TIME_TO_ASK_AGAIN, Times,
 };
@@ -33,7 +33,7 @@ use tallyproof_serving::deadlines::ledger_deadline;
 use tallyproof_serving::freshness;
 use tallyproof_serving::refusal::Refusal;
 use tallyproof_sketch::{Answer, Doubt, QueryId, Status};
-use tokio::sync::oneshot;
+use tokio::sync::{Mutex, oneshot};
 use tokio::time::{sleep_until, timeout};
 
 use super::earlier_matches::{note_asker, recall};
@@ -52,6 +52,9 @@ const PASS_ON_NEWCOMERS_EVERY: Duration = Duration::from_secs(1);
 const COPY_PATHS_AGAIN_AFTER: Duration = Duration::from_secs(2);
 const COPY_AGAIN_AFTER: Duration = Duration::from_millis(500);
 const FOLLOW_PACE_EVERY: Duration = Duration::from_millis(500);
+/// One read of the progress serves all the questions that look within this time. With a call for each, a
+/// volley would make thousands a second.
+const PROGRESS_LASTS: Duration = Duration::from_millis(40);
 
 pub struct Sweeper {
     ledger: Ledger,
@@ -62,6 +65,8 @@ pub struct Sweeper {
     clones: Arc<Clones>,
     standing: Arc<Standing>,
     pub late: Arc<LateRecords>,
+    /// The latest read, and when it ended.
+    progress: Mutex<Option<(Instant, Watched)>>,
 }
 
 /// An answer that has yet to be saved.
@@ -99,6 +104,7 @@ enum Call {
     Progress(WatchId),
     DirectPath(AgentId),
     KnownPaths,
+    AllProgress,
 }
 
 /// A host that sweeps may have missed, and that has just called a querier.
@@ -181,7 +187,8 @@ impl Sweeper {
         let clones = standing.clones.clone();
         let late = LateRecords::new(ledger.clone(), fleet.clone(), overlay.clone(), clones.clone());
         let (joined, group_room) = (Joined::new(), GroupRoom::new());
-        Self { ledger, fleet, overlay, joined, group_room, clones, standing, late: late.into() }
+        let (late, progress) = (late.into(), Mutex::default());
+        Self { ledger, fleet, overlay, joined, group_room, clones, standing, late, progress }
     }
 
     /// Gets an answer, from the sweeper if there is one. The fleet has until `until`, and the sweeper's
@@ -304,12 +311,14 @@ impl Sweeper {
 
     /// How far a question has got, if a querier in reach is sweeping for it.
     pub async fn progress(&self, question: WatchId) -> Option<Progress> {
-        match self.overlay.progress(question).await {
-            None if !self.overlay.role.is_mine() => {
-                self.forward(&Call::Progress(question), ledger_deadline()).await
-            }
-            own => own,
+        let mut latest = self.progress.lock().await;
+        if latest.as_ref().is_none_or(|it| it.0.elapsed() >= PROGRESS_LASTS) {
+            let mut all = self.overlay.progress().await;
+            let forwarded = self.forward::<Watched>(&Call::AllProgress, ledger_deadline()).await;
+            all.extend(forwarded.into_iter().flatten());
+            *latest = Some((Instant::now(), all));
         }
+        furthest(&latest.as_ref()?.1, question)
     }
 
     /// Whether the sweeper could ask this host without relays. `None` if it is out of reach.
@@ -677,12 +686,17 @@ impl Sweeper {
                 encode(Some(()))
             }
             Call::IsListening(answer) => encode(Some(self.late.is_listening(answer))),
-            Call::Progress(question) => encode(self.overlay.progress(question).await),
+            Call::Progress(question) => encode(furthest(&self.overlay.progress().await, question)),
+            Call::AllProgress => encode(Some(self.overlay.progress().await)),
             Call::DirectPath(agent) => encode(self.direct_path_here(agent).await),
             Call::KnownPaths => encode(known_paths::whole(&self.overlay).await),
             Call::VersionInForce => encode(self.fleet.in_force()),
         }
     }
+}
+
+fn furthest(all: &Watched, question: WatchId) -> Option<Progress> {
+    all.iter().filter(|it| it.0 == question).map(|it| it.1).max_by_key(|it| it.heard)
 }
 
 fn claim_for(what: impl Serialize) -> Claim {

@@ -67,6 +67,9 @@ type SharedRead<T> = Mutex<Option<(Instant, T)>>;
 /// Names a question whose progress its asker follows, at every querier.
 pub type WatchId = u64;
 
+/// How far each of those has got.
+pub type Watched = Vec<(WatchId, Progress)>;
+
 /// Who puts a question.
 pub struct Asker {
     /// How many other questions it has in flight.
@@ -107,7 +110,7 @@ enum Command {
         reply: Reply,
     },
     Claim(Claim, Asker, Reply),
-    Progress(WatchId, oneshot::Sender<Option<Progress>>),
+    Progress(oneshot::Sender<Watched>),
     Run(Action),
     TapHunts(HuntTap),
 }
@@ -228,11 +231,11 @@ impl Overlay {
         self.copies.lock().await.recv().await
     }
 
-    /// `None` unless this querier is sweeping for that question, or is about to.
-    pub async fn progress(&self, question: WatchId) -> Option<Progress> {
+    /// Of the questions that this querier is sweeping for, or is about to.
+    pub async fn progress(&self) -> Watched {
         let (reply, progress) = oneshot::channel();
-        self.send(Command::Progress(question, reply)).await;
-        progress.await.ok()?
+        self.send(Command::Progress(reply)).await;
+        progress.await.unwrap_or_default()
     }
 
     /// Runs `action` on the protocol's thread, which it must not hold up.
@@ -486,10 +489,11 @@ impl<L: Link> Thread<L> {
                 self.waiting
                     .extend(self.querier.claim(now, claim).map(|it| (it, (reply, asker, true))));
             }
-            Command::Progress(question, reply) => {
-                let watched = self.waiting.iter().filter(|(_, it)| it.1.watched == Some(question));
-                let progress = watched.filter_map(|(&ticket, _)| self.querier.progress(ticket));
-                reply.send(progress.max_by_key(|it| it.heard)).ok();
+            Command::Progress(reply) => {
+                let watched = self.waiting.iter().filter_map(|(&ticket, it)| {
+                    Some((it.1.watched?, self.querier.progress(ticket)?))
+                });
+                reply.send(watched.collect()).ok();
             }
             Command::TapHunts(tap) => self.hunts = Some(tap),
             Command::Run(action) => self.driver.act(|now, out| action(&mut self.querier, now, out)),

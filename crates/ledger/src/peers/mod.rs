@@ -53,7 +53,7 @@ impl Lane {
         match self {
             Lane::Signals => 16,
             Lane::Ledger => 64,
-            // A question in flight holds one, and another for its progress.
+            // A question in flight holds one.
             Lane::Calls => 256,
             Lane::Pulses(_) | Lane::Applied => 1,
         }
