@@ -44,6 +44,13 @@ Every answer was verified. The waits are the same within their noise, since the 
 A refused question is compiled and scoped before the protocol is asked. In a flood that was a small part of the sweeper's work, beside TLS and HTTP, so no gate was put before it. One would have to repeat the rules of admission, and let lookups through.
 Only a scope that reads every host's name is costly. Those waited for up to half of their time before they were refused. Now the first slice of each gives an estimate, and one that has too much ahead of it is refused then.
 
+With 8,000 hosts on four shared cores, half of the refusals at 13,000 a minute came within 0.03 s, but a tenth took over 1.6 s. Of 200 at once, half took over 3.2 s: they were admitted, and then did not fit. So 0.3 s was missed there, on cores that the fleet overloaded.
+
+## Progress
+
+Every question of `tallyproof ask` had its querier call the sweeper twelve times a second. In one volley of 200 with `bench --failover`, on those cores, 8 were verified and the sweeper was lost. Now a querier reads all questions' progress in one call, at most every 40 ms.
+The queriers' CPU went from 0.06 to 0.05 s a question. But the collapse did not come again without the change, and no more were verified with it: 124 and 54 before, and 79 and 77 after. While the sweeper runs an earlier release, the other queriers show no progress.
+
 ## Wrong guesses, and what is left
 
 - **That refusals are costly for their compiling.** It was the connections.
