@@ -3,7 +3,7 @@
 A *volley* is 20 questions with ten SHA-256 hashes each. Its text is 6.7 KB, and each host on no LAN needed all of it over its store's uplink. So its sweep [always ran to the deadline](pages.md#the-floor) in a large fleet.
 Hosts now get 1.8 KB, with keyed fingerprints in place of the hashes, and only witnesses get the hashes. [protocol.md](../docs/protocol.md#briefs) has the rules.
 
-**At 400,000 hosts a volley now takes 2.8 to 3.3 s in the simulator, so it still misses a p99 of 3.0 s.** See [what is left](#what-is-left).
+**At 400,000 hosts a volley now takes 2.8 to 3.7 s in the simulator, so it still misses a p99 of 3.0 s.** It leaves almost no host unheard there. On one machine that plays every host it gains less. See [what is left](#what-is-left).
 
     tallyproof-lab simulate --agents 100000 --seed 1 --profile uneven --matches 0,8 --rate 240 --volley 20 --hashes 10 --questions 120
 
@@ -64,6 +64,31 @@ With the brief alone, a host that had lost a page still had to ask, which takes 
 
 What was best at 100,000 hosts was worse at 400,000, whose largest stores are short of bytes. The rows differ by little more than volleys do. The LANs' change saved 14% of their datagrams.
 The rules apply only to briefs. On other short texts they were not measured, and moved the timing of a test with 255 queries, which is refused on 2 of 12 other draws even without them.
+
+## As it was merged
+
+These seeds were not used for tuning. The runs also have that day's other changes to scheduling and to large stores.
+
+| 400,000 hosts | Seed | Volleys | Unheard in 10,000 | On the worst class | Bytes |
+|---|--:|---|--:|--:|--:|
+| 0.3.0 | 3 | 3.7, 3.9, 3.9 | 1.41 | 16.7 | 79 |
+| Briefs | 3 | 3.6, 3.1, 3.2 | 0 | 0 | 39 |
+| Briefs | 4 | 3.7, 3.7, 3.3 | 0.01 | 0.04 | 40 |
+
+On seed 2 one answer of 60 was `suspect`. We took that for a bug in the witnesses, but a match had crashed between its receipt and its witness, and stayed down in a run with no hashes too.
+On real sockets, among 10,200 simulated hosts, a real agent of 0.3.0 and a new one both testified in 80 of 80 exact answers.
+
+## On real sockets
+
+At 400,000 hosts on one machine, in an incident's load, 90% of the hosts were heard after 1.4 to 2.0 s, where it was 2.4 to 2.8 s. But 400 to 850 were still missing at the close, which is no better than before.
+That machine is short of CPU. With 30,000 hosts, in three volleys each:
+
+| 20 questions | Agents' CPU-seconds | Relays' | Packets |
+|---|--:|--:|--:|
+| With no hashes | 1.3 to 1.4 | 1.3 to 1.4 | 87,000 |
+| With ten each | 2.1 to 2.5 | 1.7 to 2.1 | 125,000 to 141,000 |
+
+The largest part of the difference, over a quarter, was comparing each of a host's signatures with ten hashes. A search of a list now skips a hash that is longer than the text. The rest is spread over pages, their MACs and allocation.
 
 ## What is left
 

@@ -279,6 +279,7 @@ fn position<'a>(list: List<'a>, wanted: Value<'a>, meter: &Meter) -> Outcome<'a,
                 }
                 address.iter().flatten().any(|it| range.covers(it))
             }
+            (_, Text(text)) if is_longer_hash(item, text) => meter.spend(1).map(|()| false)?,
             _ => match equal(item, wanted, meter) {
                 Err(Failure::OverBudget) => return Err(Failure::OverBudget),
                 // A later item may yet be equal.
@@ -290,6 +291,12 @@ fn position<'a>(list: List<'a>, wanted: Value<'a>, meter: &Meter) -> Outcome<'a,
         }
     }
     outcome
+}
+
+/// No spelling of a hash is shorter than its digits, and most of a host's texts are.
+#[inline(always)]
+fn is_longer_hash(value: Value<'_>, text: &[u8]) -> bool {
+    matches!(value, Value::Spelled(Spelled { meaning: Some(Meaning::Hex(it)), .. }) if text.len() < it.len())
 }
 
 #[inline(always)]
