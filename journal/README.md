@@ -57,6 +57,11 @@ Entries name releases by their commits, and [the changelog](../CHANGELOG.md) has
 
 | Entry | What won | By how much |
 |---|---|---|
+| [speed-of-0.3.1](speed-of-0.3.1.md) | The changes below, in turn with 0.3.0 at 400,000 hosts | Where an incident's time goes, and which targets were missed. |
+| [half-time](half-time.md) | Timing a sweep's work by its first half, over the lateness of its last hosts | One slow store got two thirds of the questions refused, and now gets none. |
+| [briefs](briefs.md) | Keyed fingerprints for receipts, and whole hashes only for witnesses | A volley sends hosts 1.8 KB, and not 6.7. |
+| [teams](teams.md) | One poll of a large segment for several parts | With five stores of 4,000 to 8,000 hosts, 400 of 400 questions were verified. |
+| [the-sweepers-thread-again](the-sweepers-thread-again.md) | Less work on the sweeper's thread | It took 11 to 15% less CPU at 48,000 hosts. |
 | [spare-tunnels](spare-tunnels.md) | One spare tunnel to each querier that gives no reply by UDP | Where that port is blocked, a hidden host was counted in 20 of 20 answers, against 8. |
 | [flows](flows.md) | A flow for each store with one primary relay, over three relays at once | On the uneven fleet, 900 of 900 verified against 0 of 60, with a p99 of 3.0 s. The uniform fleet is slower than it was. |
 | [where-the-time-goes](where-the-time-goes.md) | The merged timing core, at 400,000 hosts | A median of 2.5 to 2.8 s, against 2.8 to 3.1. At 600 a minute, 896 of 900 verified against 660. |
@@ -125,6 +130,8 @@ Entries name releases by their commits, and [the changelog](../CHANGELOG.md) has
 
 | Entry | What won | By how much |
 |---|---|---|
+| [evidence-6](evidence-6.md) | A new version of evidence, for just those grouped answers that need it | An old agent no longer makes a grouped answer `incomplete`. |
+| [finding-a-script](finding-a-script.md) | Finding a brief script by where it was called | Runs with no hash fell from 20 of 20 to none. |
 | [older-agents](older-agents.md) | A table of the release that last changed each fact, with a fallback that believes no older agent | Four questions that gave a `certain` 0 during an upgrade now allow for the old host. |
 | [one-sender](one-sender.md) | One bounded sender for every webhook, which has all the guards | It mended five bugs that each sender had in part. |
 | [callers-say-what-they-mean](callers-say-what-they-mean.md) | Asking the caller, where two meanings send the same request | Plain scripts change in two rare cases. |

@@ -505,6 +505,7 @@ Models found these, in `57f6bfec` or in the fixes since. [What the fixes cost](.
 | [Changes that are made before any keepsake is back reach none](r4-changes-before-any-keepsake-is-back.md) | partly fixed |
 | [Every answer of a large, healthy fleet said that the direct path was down](r4-every-answer-doubted-the-direct-path.md) | partly fixed |
 | [One token's large answers or stalled uploads stopped everybody](r4-bytes-were-not-charged.md) | partly fixed |
+| [Questions were taken that no sweep could finish](r4-doomed-questions-were-admitted.md) | partly fixed |
 | [`session end --made end` spared what a person made under another name](r4-made-under-another-name.md) | partly fixed |
 | [A busy sweeper took its own delay for the stores'](r4-own-delay-taken-for-the-fleets.md) | fixed |
 | [A cleared host that matched a revised list kept its first value](r4-second-match-keeps-its-first-value.md) | fixed |
@@ -525,6 +526,7 @@ Models found these, in `57f6bfec` or in the fixes since. [What the fixes cost](.
 | [A hunt kept old agents' no's across an upgrade](r4-hunt-kept-noes-from-before-the-upgrade.md) | fixed |
 | [A hunt took an old reply for a new one](r4-hunts-took-old-replies.md) | fixed |
 | [A hunt with `--until-no` ended while hosts matched](r4-until-no-ended-with-work-left.md) | fixed |
+| [A hunt's matches were not signed once it asked a wider question](r4-wider-question-was-not-signed.md) | fixed |
 | [A hunt's rows showed a sensitive fact, and had other rules of their own](r4-hunts-rows-had-their-own-rules.md) | fixed |
 | [A jar was denied under the name that it is shipped with](r4-jar-under-its-shipped-name.md) | fixed |
 | [A kept store is read by the backup's retention period](r4-kept-store-by-the-backups-retention.md) | fixed |
@@ -535,11 +537,14 @@ Models found these, in `57f6bfec` or in the fixes since. [What the fixes cost](.
 | [A late record was complete although its hosts did not know their new relays](r4-late-record-complete-after-a-move.md) | fixed |
 | [A leader that could not be called, or had a slow disk, stayed leader](r4-leader-that-cannot-be-called.md) | fixed |
 | [A library in a tar in xz is denied](r4-tar-in-xz.md) | fixed |
+| [A library in makeself's installer, or in a rarer form of lz4 or zstd, is denied](r4-other-forms-of-packing.md) | fixed |
+| [A link in an rpm, or a table of numbers, keeps a clean host from saying no](r4-link-in-an-archive.md) | fixed |
 | [A list of work missed its advisory's new list, and a new indicator](r4-hunt-missed-a-new-list-or-indicator.md) | fixed |
 | [A map of packages lost members, and a flaw from version 0 left out Go's pseudo-versions](r4-map-of-packages-lost-members.md) | fixed |
 | [A map that held a gap, and infinity, were given as exact values](r4-part-given-as-a-whole-value.md) | fixed |
 | [A match that was moved out of a hunt's scope was shown as cleared](r4-moved-match-cleared-by-its-labels.md) | fixed |
 | [A match's signed row vanished once it was cleaned, moved or revoked](r4-hunts-hid-signed-rows.md) | fixed |
+| [A no to a replaced list counted, if a querier of 0.3.0 saved it](r4-old-querier-answered-a-replaced-list.md) | fixed |
 | [A notice lapsed at once, just after all the clocks had stepped forward](r4-notice-lapsed-after-a-step-of-the-clocks.md) | fixed |
 | [A number that osquery logs as a number is denied as text](r4-osquery-number-against-text.md) | fixed |
 | [A package that another had copied in was denied](r4-vendored-npm-package.md) | fixed |
@@ -581,6 +586,7 @@ Models found these, in `57f6bfec` or in the fixes since. [What the fixes cost](.
 | [Folders under /home were taken for users](r4-folders-taken-for-users.md) | fixed |
 | [Hosts that the lab's judge took for down were running](r4-absent-hosts-answer-in-the-lab.md) | fixed |
 | [Hunts expired by a rule of their own](r4-hunts-expired-by-their-own-rule.md) | fixed |
+| [In a rolling upgrade, queriers of 0.3.0 stopped running hunts](r4-old-querier-could-not-read-a-hunt.md) | fixed |
 | [Late records were complete after a freeze, and incomplete for no reason](r4-late-records-did-not-know-the-time.md) | fixed |
 | [Libraries in some tar archives were denied](r4-forms-of-tar.md) | fixed |
 | [Looking at a cleaned host erased its saved report of files](r4-report-of-files-is-overwritten.md) | fixed |
@@ -590,6 +596,7 @@ Models found these, in `57f6bfec` or in the fixes since. [What the fixes cost](.
 | [One damaged archive kept a host from denying any library](r4-one-archive-spoils-every-no.md) | fixed |
 | [One flaw's entry hides that another's record left a release out](r4-one-flaw-hides-a-left-out-release.md) | fixed |
 | [One old agent made a grouped answer `incomplete`](r4-old-agent-leaves-groups-incomplete.md) | fixed |
+| [One slow store got most questions refused](r4-slow-store-got-questions-refused.md) | fixed |
 | [One small archive, or many small files, ended every scan for libraries](r4-scanner-out-of-memory.md) | fixed |
 | [Python asked another fleet than the command line](r4-python-asks-another-fleet.md) | fixed |
 | [Removed relays that still run keep a restore locked](r4-removed-relays-lock-a-restore.md) | fixed |
