@@ -80,16 +80,16 @@ fn a_large_store_that_stalls_for_two_seconds_costs_no_answer() {
     });
 }
 
-/// So many of its sixty stores reply 3.2 s late, for as long as questions are asked.
-fn ask_beside_slow_stores(slow: usize, every_ms: u64, seed: u64) -> String {
-    let mut world = World::with_stores(1200, 60, 24, 3, seed);
+/// Host `n` is in store `n % 60`. The slow ones reply 3.2 s late, for as long as questions are asked.
+fn ask_beside(is_slow: impl Fn(usize) -> bool + 'static, every_ms: u64) -> String {
+    let mut world = World::with_stores(1200, 60, 24, 3, 1);
     (0..1200).for_each(|n| world.plug(n, (n % 60) as u32));
     world.wait(3);
     world.warm_up();
     let first = world.agent_port(0);
     world.queue = Box::new(move |sent| {
-        let host = sent.from.checked_sub(first).filter(|_| sent.to() < first);
-        Some(ms(if host.is_some_and(|n| n % 60 >= 60 - slow) { 3200 } else { 0 }))
+        let host = sent.from.checked_sub(first);
+        Some(ms(if host.is_some_and(&is_slow) { 3200 } else { 0 }))
     });
     ask_steadily(&mut world, 50, every_ms)
 }
@@ -97,7 +97,15 @@ fn ask_beside_slow_stores(slow: usize, every_ms: u64, seed: u64) -> String {
 #[test]
 fn stores_that_stay_slow_have_no_question_refused() {
     for (slow, every_ms) in [(1, 1200), (2, 1200), (2, 100), (13, 1200), (13, 200)] {
-        let letters = ask_beside_slow_stores(slow, every_ms, 1);
+        let letters = ask_beside(move |n| n % 60 >= 60 - slow, every_ms);
         assert!(!letters.contains('r'), "{slow} stores, every {every_ms} ms: {letters}");
+    }
+}
+
+#[test]
+fn nor_have_slow_hosts_in_most_stores() {
+    for every_ms in [1200, 400, 100] {
+        let letters = ask_beside(|n| n % 29 == 28, every_ms);
+        assert!(!letters.contains('r'), "every {every_ms} ms: {letters}");
     }
 }

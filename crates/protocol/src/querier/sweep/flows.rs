@@ -56,8 +56,10 @@ impl Standing {
         let is_due = (flow.heard > 0 || flow.is_silent()) && has_come(flow.due_at());
         let is_checked =
             testimony.repeats > 0 && !has_come(testimony.orders.sent_at + TUNING.short_patience);
-        let has_late_witnesses =
-            owes && has_come(back_at + TUNING.short_patience + Duration::from_micros(1));
+        // Hosts that were asked ahead are known to be slow, and say nothing of their part.
+        let has_late_witnesses = owes
+            && !(testimony.seats() - testimony.asked_ahead).is_empty()
+            && has_come(back_at + TUNING.short_patience + Duration::from_micros(1));
         let has_a_full_link = flow.expected.len() > 2 * TUNING.few_hosts
             && has_come(flow.due_at() + TUNING.lag / 2)
             && !has_come(flow.news_at + TUNING.short_patience);

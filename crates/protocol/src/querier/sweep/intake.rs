@@ -78,8 +78,9 @@ impl OpenSweep {
             }
         };
         fleet.limits.window.take_witness();
-        if self.queries[query].has_drawn(self.receipts.verdict(agent, query)) && !self.is_cut_short
-        {
+        let is_typical = !flow.testimony.asked_ahead.contains(seat)
+            && self.queries[query].has_drawn(self.receipts.verdict(agent, query));
+        if is_typical && !self.is_cut_short {
             let lateness = came_at - (requested_at + trip);
             self.lag.take_witness(now, lateness);
             self.note_lateness(now, part, lateness, fleet);
