@@ -10,6 +10,8 @@
 
 **Fix.** [Only the first half of a sweep shows load](../half-time.md).
 
-**Test.** `stores_that_stay_slow_have_no_question_refused` in `crates/protocol/tests/fleet/local_trouble.rs`. `a_stall_of_three_seconds_costs_no_question_that_is_asked_once_it_is_over` was an expected failure, and now passes unchanged.
+A tester then found the same with 3% of the hosts slow, scattered over the stores. Such hosts are asked for their witnesses ahead, so most parts owed overdue ones. Those no longer count.
 
-**Cost.** If such stores have over 2% of the hosts, the answers are `suspect`, and list them.
+**Test.** `stores_that_stay_slow_have_no_question_refused` and `nor_have_slow_hosts_in_most_stores` in `crates/protocol/tests/fleet/local_trouble.rs`. `a_stall_of_three_seconds_costs_no_question_that_is_asked_once_it_is_over` was an expected failure, and now passes unchanged.
+
+**Cost.** If such stores have over 2% of the hosts, the answers are `suspect`, and list them. Two such answers to lone questions can move the sweeper's role once.
