@@ -14,6 +14,18 @@ A relay that comes to help gets one more poll, unless most hosts are missing. Af
 
 Hosts say in their hellos that they know of teams. A part with over a tenth of older agents on a segment polls that for itself, and an older relay forms no teams.
 
+## What it gains
+
+One process of the lab played a store of 8,000 hosts, beside 24,000 in small stores, on four busy cores and real sockets. Loss came in bursts of 200 ms, and 25 questions were asked at 100 a minute. Each row is one run.
+
+| | Verified | CPU-seconds of that process | Of the next busiest |
+|---|--:|--:|--:|
+| Before | 2 | 16.3 | 5.1 |
+| Teams | 11 | 12.5 | 5.3 |
+| Teams, three collectors at most, and cheaper reading of extensions | 25 | 9.4 | 5.4 |
+
+The last row also has other changes of that hour to the querier and its clients. The path with no relay forms no teams, so it now uses a part's collector only if that part lacks more hosts than twice the store's parts.
+
 ## Options
 
 | Option | |

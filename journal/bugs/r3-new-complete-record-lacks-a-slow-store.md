@@ -14,6 +14,6 @@
 
 **Cost.** None.
 
-**Still open.** Those hosts are still not in the record. And relays do not say whom they asked, so a record that lacks a minority for this reason can be `complete`.
+**Still open.** Those hosts are still not in the record. A record that lacks only a minority of them is [no longer complete](r4-complete-record-lacks-a-few-of-a-slow-store.md) either.
 
 **Expected failure.** `every_host_of_a_slow_store_is_in_the_late_record`.

@@ -139,8 +139,6 @@ impl Listener {
     }
 
     /// Whether each host that it still lacks has had a route that `is_sound`, and was asked.
-    /// Relays ask only a few hosts of a store that is far behind. So if a few of a part come late and
-    /// most do not, the rest may never have had the question.
     fn could_have_heard_all(
         &self,
         receipts: &Receipts,
@@ -149,12 +147,26 @@ impl Listener {
         self.unheard.iter().all(|&(part, seats)| {
             let [heard, unheard] =
                 [Presence::Heard, Presence::Unheard].map(|it| receipts.seats(part, it));
-            let was_only_probed = !(seats & heard).is_empty()
-                && (seats & unheard).len() > heard.len().max(TUNING.few_hosts);
+            let may_be_unasked = !(seats & unheard).is_empty() && self.was_behind(part, receipts);
             let store = receipts.topology.parts[part].id.store;
             let has_a_route =
                 || receipts.topology.routes(part).iter().any(|it| is_sound(store, it));
-            (seats - heard).is_empty() || (!was_only_probed && has_a_route())
+            (seats - heard).is_empty() || (!may_be_unasked && has_a_route())
+        })
+    }
+
+    /// Whether the part's store was so far behind that its relays may have spared some of its hosts. They
+    /// do not say whom they have asked. Some part then had more than a few hosts come late, or had a late
+    /// one and lacked most.
+    fn was_behind(&self, part: usize, receipts: &Receipts) -> bool {
+        let store = receipts.topology.parts_beside(part);
+        let first = self.unheard.partition_point(|it| it.0 < store.start);
+        self.unheard[first..].iter().take_while(|it| it.0 < store.end).any(|&(part, seats)| {
+            let [heard, unheard] =
+                [Presence::Heard, Presence::Unheard].map(|it| receipts.seats(part, it));
+            let (late, lacked) = ((seats & heard).len(), (seats & (heard | unheard)).len());
+            late > TUNING.few_hosts
+                || (late > 0 && lacked > (heard - seats).len().max(TUNING.few_hosts))
         })
     }
 

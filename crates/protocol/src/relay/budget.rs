@@ -13,12 +13,17 @@ use crate::{
     wire::{PartId, Readings, Stamp},
 };
 
+/// How far collectors may go ahead of the requests that have used up a store's budget.
+const COLLECTORS_LEAD: Duration = Duration::from_millis(600);
+
 pub struct Budget {
     pub estimate: Estimate,
     pub loss: Loss,
     bytes_per_s: Limit,
     /// When all that has been spent will have been earned again.
     repaid_at: Time,
+    /// The same for collectors alone.
+    collectors_repaid_at: Time,
     /// The latest spell in which the rate has held requests back.
     limiting: Range<Time>,
     /// The end of the latest that was more than a short burst.
@@ -40,6 +45,7 @@ impl Default for Budget {
             loss: Loss::default(),
             bytes_per_s: Limit::new(rate, rate / 12.0..=rate * 16.0),
             repaid_at: Time::default(),
+            collectors_repaid_at: Time::default(),
             limiting: Range::default(),
             full_until: Time::default(),
             queued_at: None,
@@ -56,6 +62,26 @@ impl Budget {
     pub fn ready_at(&self, is_repeat: bool) -> Time {
         let credit = if is_repeat { TUNING.queueing / 2 } else { TUNING.queueing };
         (self.repaid_at - Time::from(credit)).into()
+    }
+
+    /// The same for a collector that goes ahead of single hosts. Collectors still keep to the rate among
+    /// themselves, or their aggregates would come all at once and overflow the uplink's queue.
+    pub fn collector_ready_at(&self) -> Time {
+        let ahead = self.ready_at(false) - Time::from(COLLECTORS_LEAD);
+        ahead.max(self.collectors_repaid_at - Time::from(TUNING.queueing)).into()
+    }
+
+    /// Like [`Self::spend`], for a request to a collector.
+    pub fn spend_on_collector(
+        &mut self,
+        now: Time,
+        relays: usize,
+        bytes_down: usize,
+        bytes_up: usize,
+    ) {
+        let before = self.repaid_at.max(now);
+        self.spend(now, relays, bytes_down, bytes_up);
+        self.collectors_repaid_at = self.collectors_repaid_at.max(now) + (self.repaid_at - before);
     }
 
     /// Whether the rate has held requests back since this time.
@@ -263,6 +289,16 @@ mod tests {
         link.budget.spend(link.now, 1, TUNING.initial_budget as usize, 0);
         assert!(link.budget.ready_at(false) > link.now && link.budget.is_short(link.now));
         assert!(link.time(&[50; SAMPLES]) > 1.0);
+    }
+
+    #[test]
+    fn collectors_go_ahead_of_single_hosts_and_not_of_each_other() {
+        let (mut budget, now) = (Budget::default(), Time::default());
+        let bytes = TUNING.initial_budget as usize / 4;
+        budget.spend(now, 1, bytes, 0);
+        assert!(budget.ready_at(false) > now && budget.collector_ready_at() <= now);
+        budget.spend_on_collector(now, 1, bytes, 0);
+        assert!(budget.collector_ready_at() > now);
     }
 
     #[test]

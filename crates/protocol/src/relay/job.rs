@@ -33,9 +33,6 @@ use crate::{
 pub const OVERHEAD_BYTES: usize = 64;
 const WITNESS_BYTES: usize = 84;
 
-/// How much of a store's budget its collectors may use before that has been earned.
-const COLLECTORS_LEAD: Duration = Duration::from_millis(600);
-
 pub struct Job {
     pub part: PartId,
     /// Whether its sweep may be a recording. It then asks only as repeats do, until a host replies.
@@ -348,8 +345,7 @@ impl Job {
     fn ready_at(&self, collects: bool, cx: &Context<'_>) -> Time {
         let is_repeat = self.is_repeating();
         let goes_first = collects && !is_repeat && cx.sweep.sweep.queries() > 1;
-        let lead = if goes_first { COLLECTORS_LEAD } else { Duration::ZERO };
-        (cx.budget.ready_at(is_repeat) - Time::from(lead)).into()
+        if goes_first { cx.budget.collector_ready_at() } else { cx.budget.ready_at(is_repeat) }
     }
 
     fn wanted(&self, cx: &Context<'_>) -> Wanted {
@@ -534,8 +530,8 @@ impl Job {
             parts: team.parts.len() as u8,
         });
         let pages = self.paging.send((seat, copies), (agent, address, key), cx, out);
-        // Pages are of no use without their request.
-        let copies = if pages > 0 { copies.max(2) } else { copies };
+        // Pages are of no use without their request. Its reply needs no more copies for that.
+        let requests = if pages > 0 { copies.max(2) } else { copies };
         let (each, held) = match (&self.goods, request) {
             (Goods::Texts(it), _) => (it.likely_bytes(), QueryMask::default()),
             (Goods::Witnesses(it), Request::Witness(all)) => {
@@ -562,10 +558,12 @@ impl Job {
         };
         // A host that is asked for anything else has sent a receipt, so it has the sweep.
         let sweep = if let Goods::Receipts(_) = self.goods { &cx.sweep.bytes[..] } else { &[] };
-        let (relays, all) = (usize::from(self.turn.of).clamp(1, MAX_PATHS), usize::from(copies));
+        let relays = usize::from(self.turn.of).clamp(1, MAX_PATHS);
         let (datagrams, hashes) = paging::extensions(request, held, cx.sweep);
         let bytes = datagrams.len() * (OVERHEAD_BYTES + sweep.len()) + hashes;
-        cx.budget.spend(cx.now, relays, pages + all * bytes, all * reply_bytes);
+        let (down, up) = (pages + usize::from(requests) * bytes, usize::from(copies) * reply_bytes);
+        let spend = if collects { Budget::spend_on_collector } else { Budget::spend };
+        spend(cx.budget, cx.now, relays, down, up);
         let stamp = Stamp { is_counted: is_counted && self.passes.tries == 1, ..Stamp::at(cx.now) };
         if stamp.is_counted {
             cx.budget.loss.ask(cx.now, copies, cx.budget.round_trip() * 3 / 2);
@@ -574,7 +572,7 @@ impl Job {
             ToAgent::Ask { relay: cx.relay, sweep: cx.sweep.id(), stamp, copies, request };
         for more in datagrams {
             let more = more.with_any(ToAgent::STAND_IN, stand_in);
-            out.write(address, copies, |buffer| {
+            out.write(address, requests, |buffer| {
                 key.write_with(buffer, (Kind::ToAgent, agent.0), (&message, &more), sweep);
             });
         }

@@ -208,6 +208,21 @@ fn a_record_that_lacks_most_of_a_slow_store_is_not_complete() {
     );
 }
 
+/// Its relays had asked most hosts before they found it to be slow.
+#[test]
+fn nor_is_one_that_lacks_a_few_hosts_of_a_slow_store() {
+    let mut world = World::with_stores(1200, 12, 12, 3, 4);
+    world.warm_up();
+    world.slow_down(0..1, 5000);
+    let spared = [0, 12, 24].map(|n| world.agent_port(n));
+    world.drop_if(move |sent| sent.request().is_some() && spared.contains(&sent.to()));
+    let answer = world.ask("true");
+    world.wait(13);
+    let record = world.late.iter().find(|it| it.answer == answer.id).unwrap();
+    assert!(record.matched.len() > 50 && record.silent.len() >= 3);
+    assert!(!record.is_complete);
+}
+
 #[test]
 fn a_host_that_was_long_frozen_and_wakes_in_time_is_in_a_complete_record() {
     let mut world = World::new(120, 3, 3, 5);

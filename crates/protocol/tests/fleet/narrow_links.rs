@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use tallyproof_protocol::wire::Request;
+use tallyproof_protocol::wire::{Kind, Request, ToAgent};
 
 use crate::{
     batching::ask_together,
+    pages::volley,
     world::{BUDGET, World, assert_exactly, ms},
 };
 
@@ -61,4 +62,38 @@ fn every_part_of_a_large_store_has_a_collector_asked_before_most_hosts_that_are_
     ask_together(&mut world, &["n < 1".into(), "n < 2".into()]);
     let collected = requests.try_iter().take(256).filter(|it| it.0).map(|it| it.1);
     assert_eq!(BTreeSet::from_iter(collected).len(), 4);
+}
+
+/// One store of four parts, in which one host in `one_in` is on no LAN, behind a link that loses nothing.
+fn large_store(one_in: usize, kbit_s: u64) -> World {
+    let mut world = World::with_stores(1024, 1, 3, 3, 1);
+    (0..1024).filter(|n| n % one_in > 0).for_each(|n| world.plug(n, (n % 3) as u32));
+    world.wait(3);
+    world.loss = 0.0;
+    (0..3).for_each(|_| assert_exactly(&world.ask("n < 0"), 0));
+    world.wait(2);
+    world.narrow(0, kbit_s);
+    world
+}
+
+#[test]
+fn a_store_is_left_to_one_relay_while_that_keeps_its_link_busy() {
+    let mut world = large_store(1, 1000);
+    let began = world.now;
+    let askers = world
+        .tap(move |sent| sent.request().filter(|_| sent.now - began < ms(600)).map(|_| sent.from));
+    ask_together(&mut world, &["n == 1".into(), "n == 2".into()]);
+    assert_eq!(BTreeSet::from_iter(askers.try_iter()).len(), 1);
+}
+
+#[test]
+fn a_request_that_is_doubled_for_the_sake_of_its_pages_does_not_double_its_reply() {
+    let mut world = large_store(10, 1000);
+    let copies = world.tap(|sent| match sent.message(Kind::ToAgent)? {
+        ToAgent::Ask { copies, .. } => Some((sent.datagram.copies, copies)),
+        _ => None,
+    });
+    volley().iter().for_each(|it| _ = world.submit(it));
+    world.pass(ms(500));
+    assert!(copies.try_iter().any(|it| it == (2, 1)));
 }

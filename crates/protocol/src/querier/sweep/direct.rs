@@ -515,8 +515,10 @@ impl OpenSweep {
         // Only a queue delays the typical receipt. Losses make the last witnesses as late, and asking mends that.
         let (is_queued, needy) = (self.lag.of_most() >= TUNING.lag, self.needy_queries());
         let most = MAX_OVERDUE * (1 + self.queries.len() / QUERIES_PER_SAMPLE).min(MOST_SAMPLES);
-        let (direct, topology) = (&mut self.direct, &*self.receipts.topology);
+        let topology = &*self.receipts.topology;
         for (part, flow) in self.flows.owing() {
+            let is_queued = is_queued || self.is_link_busy(now, part);
+            let direct = &mut self.direct;
             let asked = direct.asked.get(part).map(|it| it.witnesses.seats).unwrap_or_default();
             let overdue_at =
                 flow.testimony.waits_since() + flow.outlook.trip + TUNING.short_patience;

@@ -1,8 +1,9 @@
 //! When a flow orders what it lacks, and from which relays.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use rand::Rng;
+use tallyproof_registry::RelayId;
 
 use super::{
     OpenSweep, Presence,
@@ -23,7 +24,39 @@ use crate::{
 /// a running host switched off or away.
 const SWEEPS_TO_ASK_ALL: usize = 16;
 
+/// While a store's overdue parts lack more hosts than this, asking for them twice would fill a narrow link.
+const BACKLOG: usize = 256;
+
 impl OpenSweep {
+    /// Whether the primary is working through more of the part's store than its link carries at once. Each
+    /// further asker would bring its own budget to that link, and fetch the same replies again.
+    pub(super) fn is_link_busy(&self, now: Time, part: usize) -> bool {
+        let store = &self.flows[self.receipts.topology.parts_beside(part)];
+        let lacking = store.iter().filter(|it| it.due_at() <= now).map(|it| it.expected.len());
+        self.queries.len() > 1
+            && now < self.terms.last_moment
+            && lacking.sum::<usize>() > BACKLOG
+            && store.iter().any(|it| it.heard > 0 && now < it.news_at + TUNING.short_patience)
+    }
+
+    /// One that trickles keeps the other relays out for a limited time.
+    fn is_left_to_primary(&self, now: Time, part: usize) -> bool {
+        let flow = &self.flows[part];
+        flow.phase == Phase::Primary
+            && now < flow.due_at() + TUNING.lag
+            && self.is_link_busy(now, part)
+    }
+
+    /// The relay that most of a store's parts have learned to prefer, so that one budget paces its link. A
+    /// part's own choice wins a tie.
+    fn primary(&self, part: usize, fleet: &FleetState) -> Option<RelayId> {
+        let topology = &self.receipts.topology;
+        let choice = |it: usize| fleet.learned(topology.parts[it].id).primary;
+        let mut votes = BTreeMap::<_, usize>::new();
+        topology.parts_beside(part).for_each(|it| *votes.entry(choice(it)).or_default() += 1);
+        votes.into_iter().max_by_key(|&(relay, votes)| (votes, relay == choice(part)))?.0
+    }
+
     /// Queues the flow's next orders, if they are due. Returns when to look again, if more may follow.
     pub(super) fn order(
         &mut self,
@@ -132,11 +165,17 @@ impl OpenSweep {
         let (topology, is_silent) = (&*self.receipts.topology, self.flows[part].is_silent());
         let mut alike = if is_silent { topology.parts_beside(part) } else { part..part + 1 };
         let sole_bringer = alike.find_map(|it| self.flows[it].sole_bringer(now));
+        let is_left_to_primary = self.is_left_to_primary(now, part);
+        let chosen = match self.flows[part].phase {
+            Phase::Unasked => self.primary(part, fleet),
+            _ => self.flows[part].carriers.primary,
+        };
         let flow = &mut self.flows[part];
         let round = flow.orders.tries;
         let has_few = flow.expected.len() <= TUNING.few_hosts;
         flow.phase = match flow.phase {
             Phase::Unasked => Phase::Primary,
+            Phase::Primary if is_left_to_primary => Phase::Primary,
             Phase::Primary if has_few => Phase::Stragglers { since: now, shared_since: now },
             Phase::Primary => Phase::Shared { since: now },
             Phase::Shared { since } if has_few => {
@@ -167,15 +206,17 @@ impl OpenSweep {
         let turn = self.signed.sweep.serial.number as usize + usize::from(round);
         let relays = routes(fleet, topology, part, turn, round > 0);
         let id = topology.parts[part].id;
-        let chosen =
-            relays.iter().position(|it| it[0].last() == fleet.learned(id).primary.as_ref());
+        let chosen = relays.iter().position(|it| it[0].last() == chosen.as_ref());
         let primary = chosen.unwrap_or(id.store.index() % relays.len().max(1));
         if round == 0 {
             flow.carriers.primary = relays.get(primary).and_then(|it| it[0].last().copied());
         }
         for (at, routes) in relays.iter().enumerate() {
             let (mut expected, mut absent, mut turn) = (flow.expected, probes, Turn::ALONE);
-            let (routes, copies) = if round > 0 {
+            let (routes, copies) = if is_left_to_primary {
+                // Its job ends when its orders do.
+                (&routes[..usize::from(at == primary)], TUNING.copies)
+            } else if round > 0 {
                 if sole_bringer.as_ref() != routes[0].last() {
                     turn = Turn::among(
                         at,

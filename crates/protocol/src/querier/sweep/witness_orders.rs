@@ -23,16 +23,22 @@ const PRIMARY_ALONE_FOR: Duration = Duration::from_millis(460);
 
 impl OpenSweep {
     /// Whether the part's witnesses are left to its primary, and gathered into few orders. They are while
-    /// it works, and all their queries are still waiting for receipts anyway.
+    /// it works, and all their queries are still waiting for receipts anyway, or its link is busy.
     fn is_unhurried(&self, now: Time, part: usize, fleet: &FleetState) -> bool {
         let Flow { testimony, outlook, carriers, .. } = &self.flows[part];
         let leads_to_it = |route| carriers.is_working_primary(route) && fleet.is_open(route);
+        let has_time = || {
+            !outlook.is_far
+                && now
+                    < testimony.owing_since.max(testimony.news_at)
+                        + outlook.trip
+                        + PRIMARY_ALONE_FOR
+                && !testimony.owes_any(self.pressing)
+                && !testimony.asked_ahead.iter().any(|it| testimony.owed.contains_key(&it))
+        };
         self.queries.len() > 1
             && testimony.repeats == 0
-            && !outlook.is_far
-            && now < testimony.owing_since.max(testimony.news_at) + outlook.trip + PRIMARY_ALONE_FOR
-            && !testimony.owes_any(self.pressing)
-            && !testimony.asked_ahead.iter().any(|it| testimony.owed.contains_key(&it))
+            && (has_time() || self.is_link_busy(now, part))
             && self.receipts.topology.routes(part).iter().any(leads_to_it)
     }
 
@@ -150,7 +156,7 @@ impl OpenSweep {
         let is_divided = self.queries.len() > 1
             && !is_ahead
             && testimony.repeats == 0
-            && !flow.outlook.is_far
+            && (!flow.outlook.is_far || is_unhurried)
             && stand_in.is_none();
         let is_unproven = |route: &Route| !self.reports.have_crossed(route);
         let request = |(seat, queries)| {
