@@ -149,7 +149,7 @@ impl Schedule {
     async fn monitors(&self) -> Vec<Stored> {
         match self.standing.overlay.role.is_mine()
             && self.fleet.caught_up().await.is_ok()
-            && Gate::read(&self.ledger).is_ok_and(|it| it.trusts_tokens())
+            && Gate::read(&self.ledger).is_ok_and(|it| !it.awaits_keepsakes())
         {
             true => {
                 let ledger = self.ledger.clone();

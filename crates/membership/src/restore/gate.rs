@@ -58,13 +58,17 @@ impl Gate {
 
     /// Whether the ledger has every revocation. One that has never had a keepsake has nobody to ask.
     pub fn trusts_tokens(&self) -> bool {
-        (self.word.holds || !self.word.has_keepsakes)
-            && self.restore.is_none_or(|it| it.tokens_known)
+        (self.word.holds || !self.word.has_keepsakes) && !self.awaits_keepsakes()
+    }
+
+    /// Whether it is known to be from a backup, whose tokens and monitors may since have been replaced.
+    pub fn awaits_keepsakes(&self) -> bool {
+        self.restore.is_some_and(|it| !it.tokens_known)
     }
 
     /// Whether the edits that were waiting on the disks may be made.
     pub fn makes_old_edits(&self) -> bool {
-        self.word.holds && self.restore.is_none_or(|it| it.tokens_known)
+        self.word.holds && !self.awaits_keepsakes()
     }
 
     /// Whether it lets in a token's secret, or with `None`, anything else that may have been revoked.
