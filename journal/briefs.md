@@ -87,8 +87,9 @@ That machine is short of CPU. With 30,000 hosts, in three volleys each:
 |---|--:|--:|--:|
 | With no hashes | 1.3 to 1.4 | 1.3 to 1.4 | 87,000 |
 | With ten each | 2.1 to 2.5 | 1.7 to 2.1 | 125,000 to 141,000 |
+| The same, after the change below | 1.7 | 1.5 to 1.8 | 119,000 to 126,000 |
 
-The largest part of the difference, over a quarter, was comparing each of a host's signatures with ten hashes. A search of a list now skips a hash that is longer than the text. The rest is spread over pages, their MACs and allocation.
+The largest part of the difference, over a quarter, was comparing each of a host's signatures with ten hashes. A search of a list now skips a hash that is longer than the text. The machine was quieter for the last row, when agents took 1.2 to 1.3 with no hashes. The rest is spread over pages, their MACs and allocation.
 
 ## What is left
 
