@@ -61,6 +61,7 @@ Entries name releases by their commits, and [the changelog](../CHANGELOG.md) has
 | [half-time](half-time.md) | Timing a sweep's work by its first half, over the lateness of its last hosts | One slow store got two thirds of the questions refused, and now gets none. |
 | [briefs](briefs.md) | Keyed fingerprints for receipts, and whole hashes only for witnesses | A volley sends hosts 1.8 KB, and not 6.7. |
 | [teams](teams.md) | One poll of a large segment for several parts | With five stores of 4,000 to 8,000 hosts, 400 of 400 questions were verified. |
+| [one-asker-for-a-busy-link](one-asker-for-a-busy-link.md) | One relay for a large store while its link is busy | In simulated volleys, about a third as many hosts went unheard. |
 | [the-sweepers-thread-again](the-sweepers-thread-again.md) | Less work on the sweeper's thread | It took 11 to 15% less CPU at 48,000 hosts. |
 | [spare-tunnels](spare-tunnels.md) | One spare tunnel to each querier that gives no reply by UDP | Where that port is blocked, a hidden host was counted in 20 of 20 answers, against 8. |
 | [flows](flows.md) | A flow for each store with one primary relay, over three relays at once | On the uneven fleet, 900 of 900 verified against 0 of 60, with a p99 of 3.0 s. The uniform fleet is slower than it was. |

@@ -493,12 +493,14 @@ Models found these, in `57f6bfec` or in the fixes since. [What the fixes cost](.
 | [A mended host fails if another vendor names its package differently](r4-another-vendors-name.md) | open |
 | [Relays can hide the matches of an answer that was lost with its sweeper](r4-unsaved-answer-teaches-no-successor.md) | open |
 | [`matches` denies a cut name in a row with no column of a process](r4-pattern-against-a-cut-name.md) | open |
+| [A brief made matching hosts fail](r4-brief-failed-matching-hosts.md) | partly fixed |
 | [A mended host matches the record for another module stream](r4-module-streams.md) | partly fixed |
 | [A patched host failed for each package that Next.js carries](r4-vendored-copy-has-no-version.md) | partly fixed |
 | [A querier that is resumed on a clock that ran on votes as if it had forgotten nothing](r4-resumed-on-a-clock-that-ran-on.md) | partly fixed |
 | [A repeat with no change ID undoes somebody's later change](r4-repeat-with-no-id.md) | partly fixed |
 | [A rollback that loses only the last minutes' answers is not noticed](r4-rollback-of-minutes-is-not-noticed.md) | partly fixed |
 | [A script that ran was recorded only with its interpreter's hash](r4-scripts-hash-denied.md) | partly fixed |
+| [A store's askers fill its thin link with duplicates](r4-askers-fill-a-thin-link.md) | partly fixed |
 | [After a restore, a revoked match did not hold its alarm open](r4-revoked-match-after-a-restore.md) | partly fixed |
 | [Any analyst could change the lists of a monitor with a long question](r4-long-monitor-lost-the-guard-of-its-lists.md) | partly fixed |
 | [Changes are lost in a restore if the 16 oldest relays were all cut off](r4-only-the-oldest-relays-keep-changes.md) | partly fixed |
@@ -508,8 +510,10 @@ Models found these, in `57f6bfec` or in the fixes since. [What the fixes cost](.
 | [Questions were taken that no sweep could finish](r4-doomed-questions-were-admitted.md) | partly fixed |
 | [`session end --made end` spared what a person made under another name](r4-made-under-another-name.md) | partly fixed |
 | [A busy sweeper took its own delay for the stores'](r4-own-delay-taken-for-the-fleets.md) | fixed |
+| [A change of leader is taken for a rollback](r4-change-of-leader-taken-for-a-rollback.md) | fixed |
 | [A cleared host that matched a revised list kept its first value](r4-second-match-keeps-its-first-value.md) | fixed |
 | [A closed hunt was read with the present state](r4-closed-hunts-read-with-the-present.md) | fixed |
+| [A complete late record lacks a few hosts that were never asked](r4-complete-record-lacks-a-few-of-a-slow-store.md) | fixed |
 | [A connection that sent nothing in the period was denied](r4-quiet-connection-denied.md) | fixed |
 | [A container that used rpm kept its host from saying no](r4-container-that-uses-rpm.md) | fixed |
 | [A container's packages were denied](r4-containers-packages.md) | fixed |

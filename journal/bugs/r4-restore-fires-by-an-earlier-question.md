@@ -11,7 +11,7 @@
 
 **Cause.** `redefining::carry_over` went by the backup's `firing_since`, although the keepsake showed no open alarm. And events were saved while definitions could be stale, since the gate only delayed their calls.
 
-**Fix.** If a keepsake has another question or webhook and lacks the backup's alarm, that alarm is over, and `recovered` is sent again. Its matches are kept only if the question is related and they are too few to fire. And no monitor is checked until tokens work, which is when definitions are back. Deleting the stale events afterwards would have left them in the stream.
+**Fix.** If a keepsake has another question or webhook and lacks the backup's alarm, that alarm is over, and `recovered` is sent again. Its matches are kept only if the question is related and they are too few to fire. And after a restore no monitor is checked until tokens work, which is when definitions are back. Deleting the stale events afterwards would have left them in the stream.
 
 **Test.** `an_alarm_that_had_ended_is_not_raised_under_a_later_question` and `no_monitor_is_checked_by_the_backups_question_while_keepsakes_are_awaited`.
 

@@ -60,13 +60,13 @@ impl Restored {
         Some(self.hashes.get()?[self.position(text)?].get()?)
     }
 
-    /// Puts these digits back for any stand-in that has their fingerprint.
-    pub fn try_hash(&self, digits: &[u8]) {
+    /// Puts these digits back for any stand-in that has their fingerprint, and says whether one has.
+    pub fn try_hash(&self, digits: &[u8]) -> bool {
         let StandIns { key, texts } = &*self.stand_ins;
         if texts.iter().all(|it| it.len() != digits.len()) {
-            return;
+            return false;
         }
-        let print = key.print(digits);
+        let (print, mut is_found) = (key.print(digits), false);
         for (at, text) in texts.iter().enumerate().filter(|it| it.1.as_bytes().starts_with(&print))
         {
             let hash = str::from_utf8(digits).unwrap_or_default();
@@ -74,8 +74,10 @@ impl Restored {
                 let all =
                     self.hashes.get_or_init(|| texts.iter().map(|_| OnceCell::new()).collect());
                 all[at].get_or_init(|| Spelled::new(hash).into());
+                is_found = true;
             }
         }
+        is_found
     }
 }
 

@@ -152,3 +152,24 @@ fn only_the_question_that_was_abridged_bears_a_verdict_out() {
         assert!(!KEY.bears_out(&forged, &abridged, &[]), "{forged}");
     }
 }
+
+fn verdict_among_many_files(file: impl Fn(usize) -> String) {
+    let others = Vec::from_iter((1..10).map(|it| format!("'{it}{}'", &OTHER[1..])));
+    let whole = format!("size(files.filter(f, f in ['{SHA}', {}])) > 0", others.join(", "));
+    let host = host("h", &json!(""), &json!({"files": Vec::from_iter((0..7000).map(file))}));
+    assert_eq!(Question::compile(&whole).unwrap().evaluate(&host), Ok(true));
+    let short = KEY.compile(&KEY.abridge(&whole).unwrap()).unwrap();
+    assert_eq!(short.evaluate_restoring(&host, &[], &mut vec![]), Ok(true), "the brief cost more");
+}
+
+#[test]
+fn a_match_does_not_make_the_rest_of_an_abridged_question_cost_more() {
+    verdict_among_many_files(|n| if n == 0 { SHA.into() } else { format!("f{n}") });
+}
+
+#[test]
+// Known bug (degraded): journal/bugs/r4-brief-failed-matching-hosts.md
+#[should_panic(expected = "the brief cost more")]
+fn nor_do_thousands_of_matches() {
+    verdict_among_many_files(|_| SHA.into());
+}

@@ -24,10 +24,8 @@ impl Restored {
         let is_stand_in = |it: Value<'_>| it.text().and_then(|it| self.position(it)).is_some();
         match (operator, right) {
             (Operator::In, Value::List(all @ List::Literals(_))) if !is_stand_in(left) => {
-                if all.items().any(is_stand_in) {
-                    self.learn(left)?;
-                }
-                if self.all().next().is_none() {
+                // The copy costs what the whole question would not, so only a value that is a hash pays for it.
+                if !(all.items().any(is_stand_in) && self.learn(left)?) {
                     return Ok(both);
                 }
                 let items = meter.allocate(all.len(), Value::Null)?;
@@ -40,8 +38,12 @@ impl Restored {
             (Operator::In, Value::Map(all)) if is_stand_in(left) => {
                 self.learn_until(all.keys(), left, meter)?;
             }
-            (Operator::Equal | Operator::NotEqual, _) if is_stand_in(left) => self.learn(right)?,
-            (Operator::Equal | Operator::NotEqual, _) if is_stand_in(right) => self.learn(left)?,
+            (Operator::Equal | Operator::NotEqual, _) if is_stand_in(left) => {
+                _ = self.learn(right)?
+            }
+            (Operator::Equal | Operator::NotEqual, _) if is_stand_in(right) => {
+                _ = self.learn(left)?
+            }
             _ => return Ok(both),
         }
         Ok(both.map(|it| self.restore(it)))
@@ -66,24 +68,24 @@ impl Restored {
         Ok(())
     }
 
-    /// Looks for each hash that this value could equal. To try too many does no harm.
-    fn learn(&self, value: Value<'_>) -> Outcome<'static, ()> {
+    /// Looks for each hash that this value could equal, and says whether it found one. To try too many does no harm.
+    fn learn(&self, value: Value<'_>) -> Outcome<'static, bool> {
         let text = match value {
             Value::Marked(_, mark) if !mark.spells_hashes_out() => return Err(INEXACT),
             _ => value.text().filter(|it| (HEX_RUN..=spelling::MAX_BYTES).contains(&it.len())),
         };
-        let Some(text) = text else { return Ok(()) };
+        let Some(text) = text else { return Ok(false) };
         if text.iter().all(is_digit) {
-            self.try_hash(text);
-            return Ok(());
+            return Ok(self.try_hash(text));
         }
         let text = str::from_utf8(text).unwrap_or_default();
-        spelling::hex_digits(text.trim()).inspect(|it| self.try_hash(it.as_bytes()));
+        let mut is_found =
+            spelling::hex_digits(text.trim()).is_some_and(|it| self.try_hash(it.as_bytes()));
         if let Value::Marked(_, Mark::Domain) = value {
             let plain = spelling::refang(text);
             let name = spelling::domain_in_ascii(&plain).to_ascii_lowercase();
-            runs(name.as_bytes()).for_each(|it| self.try_hash(name[it].as_bytes()));
+            runs(name.as_bytes()).for_each(|it| is_found |= self.try_hash(name[it].as_bytes()));
         }
-        Ok(())
+        Ok(is_found)
     }
 }

@@ -1,0 +1,37 @@
+# The speed of 0.3.1
+
+## Where an incident's time went
+
+One quiet machine with 32 cores (AMD EPYC) played 400,000 uneven agents, 3,000 relays and five queriers, on seed 120001. `69c2fd28` came before the work on speed. Builds had `CARGO_PROFILE_RELEASE_LTO=false`.
+
+    SEED=120001 scripts/load-table 50:30 incident:95
+
+These are seconds from the start of a sweep, from a line that a patched querier logged for each answer. Cells give the range of the sweeps that were looked at, two to ten of each kind. "Before" is an early draft of [the new schedule](half-time.md), with nothing else changed. "After" lacks only two small mends.
+
+| Sweep | | Oldest question's queue | Half heard | 90% | 99% | Last receipt |
+|---|---|--:|--:|--:|--:|--:|
+| A lone question | before | 0.02 | 0.35 to 0.46 | 0.57 to 0.65 | 0.97 to 1.08 | 1.6 to 2.0 |
+| | after | 0.02 | 0.37 to 0.55 | 0.59 to 0.71 | 1.00 to 1.18 | 1.7 to 2.1 |
+| An incident's ordinary ones | before | up to 1.4 | 0.40 to 0.69 | 0.58 to 0.83 | 1.18 to 1.37 | 1.7 to 2.6 |
+| | after | up to 1.0 | 0.46 to 0.62 | 0.72 to 0.87 | 1.18 to 1.40 | 2.0 to 2.7 |
+| A volley | before | 0.2 to 1.1 | 1.43 to 1.72 | 2.42 to 2.80 | 3.03 to 3.13 | 3.6 to 3.7 |
+| | after | 0.5 | 1.23 to 1.31 | 1.51 to 1.88 | 2.37 to 2.55 | 3.3 to 3.4 |
+
+Verifying and signing then took 0.02 s typically and 0.16 s at p99, and saving 0.005 and 0.11 s.
+
+**Up to 90%,** the sweeper's thread ran for 50% of the time and waited for a core for 28% (before: 52% and 15%). The incident kept 21 cores busy (20): agents 44%, relays 38% and queriers 18%. Disks were not measured again. They took [under 1%](where-the-time-goes.md#what-the-machines-did-up-to-90) of a querier's time.
+
+**Why the last were last.** Of 895 answers that sweeps gave, 565 last waited for missing hosts, 131 for a small count's longer patience, 80 for replies and 65 for the direct path. In volleys the slowest stores had 1,000 hosts or more on a thin link, or a satellite link. One of 2,685 hosts still lacked 323 at a close.
+
+## The limit
+
+| | Seconds |
+|---|--:|
+| A satellite store's round trip, as the sweeper measures it | 0.78 |
+| Seven more tries, 0.1 s apart, since each fails 36% of the time and 5 in 10,000 may be unheard | 0.7 |
+| The slowest host's own delay | 0.5 |
+| **The links, for a sweep** | **2.0** |
+| The wait for a sweep on one machine: each costs 11 CPU-seconds, and they take most of the cores at one a second | 1.0 |
+| **An incident's p99 on one machine** | **3.0** |
+
+So the target is at this machine's limit. A lone sweep's last receipt is at the links' limit, and a volley's is 1.3 s over it.
