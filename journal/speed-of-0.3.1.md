@@ -2,7 +2,7 @@
 
 ## Where an incident's time went
 
-One quiet machine with 32 cores (AMD EPYC) played 400,000 uneven agents, 3,000 relays and five queriers, on seed 120001. `69c2fd28` came before the work on speed. Builds had `CARGO_PROFILE_RELEASE_LTO=false`.
+One quiet machine with 32 cores (AMD EPYC) played 400,000 uneven agents, 3,000 relays and five queriers, on seed 120001. Builds had `CARGO_PROFILE_RELEASE_LTO=false`.
 
     SEED=120001 scripts/load-table 50:30 incident:95
 
@@ -19,7 +19,7 @@ These are seconds from the start of a sweep, from a line that a patched querier 
 
 Verifying and signing then took 0.02 s typically and 0.16 s at p99, and saving 0.005 and 0.11 s.
 
-**Up to 90%,** the sweeper's thread ran for 50% of the time and waited for a core for 28% (before: 52% and 15%). The incident kept 21 cores busy (20): agents 44%, relays 38% and queriers 18%. Disks were not measured again. They took [under 1%](where-the-time-goes.md#what-the-machines-did-up-to-90) of a querier's time.
+**Up to 90%,** the sweeper's thread ran for 50% of the time and waited for a core for 28% (`69c2fd28`, before the work on speed: 52% and 15%). The incident kept 21 cores busy (20): agents 44%, relays 38% and queriers 18%. Disks were not measured again. They took [under 1%](where-the-time-goes.md#what-the-machines-did-up-to-90) of a querier's time.
 
 **Why the last were last.** Of 895 answers that sweeps gave, 565 last waited for missing hosts, 131 for a small count's longer patience, 80 for replies and 65 for the direct path. In volleys the slowest stores had 1,000 hosts or more on a thin link, or a satellite link. One of 2,685 hosts still lacked 323 at a close.
 
@@ -27,11 +27,11 @@ Verifying and signing then took 0.02 s typically and 0.16 s at p99, and saving 0
 
 | | Seconds |
 |---|--:|
-| A satellite store's round trip, as the sweeper measures it | 0.78 |
-| Seven more tries, 0.1 s apart, since each fails 36% of the time and 5 in 10,000 may be unheard | 0.7 |
-| The slowest host's own delay | 0.5 |
-| **The links, for a sweep** | **2.0** |
-| The wait for a sweep on one machine: each costs 11 CPU-seconds, and they take most of the cores at one a second | 1.0 |
-| **An incident's p99 on one machine** | **3.0** |
+| A satellite store's round trip, as the sweeper measures it | 0.8 |
+| The own delay of its slowest hosts, which are one in 100 | 0.5 |
+| Three more tries for those, 0.1 s apart, since each fails 36% of the time and 5 in 10,000 may be unheard | 0.3 |
+| **The links** | **1.6** |
+| The wait for a sweep on one machine: each costs 11 CPU-seconds, on the 28 cores that the idle fleet leaves | 0.4 |
+| **An incident's p99 on one machine** | **2.0** |
 
-So the target is at this machine's limit. A lone sweep's last receipt is at the links' limit, and a volley's is 1.3 s over it.
+That is calculated. An incident's p99 is twice it. A lone sweep's last receipt comes 0.1 to 0.5 s after the links' limit, and a volley's 1.7 s after.
