@@ -1,74 +1,94 @@
 # A million hosts
 
-**A million uneven hosts miss the target by far: at 120 questions a minute, 118 of 500 were verified (24%).** Nearly all the rest were refused. At 20 a minute all 12 were verified, with a median of 3.0 s and a worst wait of 4.1 s. No answer that was checked was wrong.
+**A million uneven hosts still miss the target by far: at 120 questions a minute, 2 of 120 were verified.** The release `57f6bfec` verified none on the same seed, and earlier builds 24% on other machines. In every run some machine lost a third or more of its time, so these runs neither rank the builds nor say what quiet machines would do.
 
-The sweeper's one protocol thread is nearly full during a sweep. But the machines were also noisy, and their network dropped datagrams, so these runs do not say what quiet machines would do.
+With 400,000 hosts, 98.2% of an incident's load was verified, and 80% of 2,000 a minute. Of 200 at once, half were verified and the rest refused within 0.3 s. No answer was wrong.
 
-## The question
+## The questions
 
-Does a fleet of 1,000,000 uneven hosts answer 120 different questions a minute, with 99.5% verified and a p99 of 3.5 s? If not, what limits it?
+1. Do 1,000,000 uneven hosts answer 120 different questions a minute, with 99% verified and a p99 of 4 s? If not, is it the sweeper's thread, the rules or the machines?
+2. With 400,000 hosts and cores to spare, how do the heavy loads fare? An incident's target is 99.9% and a p99 of 3.0 s.
 
-One machine of 32 cores cannot say. At 400,000 hosts a sweep costs it about 11 CPU-seconds, the idle fleet takes four cores, and it is two thirds busy at one sweep a second. Two and a half times the hosts need about 50 cores on average, and several times that while a sweep goes out. The simulator has no such limit, but does not run the sweeper's real thread, its sockets or the ledger, which are what a larger fleet should strain.
+One machine of 32 cores cannot say: a million hosts need about 50 on average, and an incident keeps 20 busy. The simulator does not run the sweeper's real thread, its sockets or the ledger.
 
 ## The setting
 
-Virtual machines of 8 cores, on AMD EPYC hosts with other tenants. Five ran a querier each. The others, the *field*, ran 7,500 relays and the agents of 5,250 stores. The lab made the loss and delay, as on one machine.
+Virtual machines of 8 cores, on AMD EPYC hosts with other tenants. Five ran a querier each, and the others, the *field*, ran the relays and agents. The lab made the loss and delay.
 
     tallyproof-lab up --dir D --agents 1000000 --profile uneven --churn 1 --seed $SEED --machines ... --machine $I --queriers-apart
-    tallyproof-lab bench --attach --dir D --idle-s 0 --phases --brief --distinct --rate 120 --duration-s 60
+    tallyproof-lab bench --attach --dir D --idle-s 0 --phases --distinct --rate 120 --duration-s 60
 
-Builds were for release, but with `lto = false`. Traffic went through tunnels that use the machines' cores, with an MTU of 60,000 and a queue of 2,000 packets. Speeds vary between runs, and processors by up to a factor of two.
-`bench` ran on the machine that swept when it began. That machine has no agents, so no facts changed, and a stale answer would not have shown.
+Builds were for release, with `lto = false`. Traffic went through tunnels that use the machines' cores, with an MTU of 60,000. Speeds vary between runs, and processors by up to a factor of two.
+`bench` ran on a querier's machine, which has no agents. So no facts changed, and a stale answer would not have shown.
 
-The lab needed no change. A fleet was ready in 67 to 117 s, and a querier took about 1 GB.
+## The present runs
 
-## Every run
+One run each, in this order, at `e1e579db` unless it says otherwise. A miss counts as 5 s, so every p99 is a miss.
 
-Each line is one run, in the order in which they were made. A miss counts as 5 s.
+| | Seed | Hosts | Field | Load | Verified | Refused | p50 | Unheard in 10,000: all, worst class |
+|---|---|--:|--:|---|--:|--:|--:|--:|
+| J | 800101 | 1,000,000 | 20 | 120 a minute, 75 s | **0 of 150** | 46 | miss | 1,267, 1,720 |
+| K | 800103 | 1,000,000 | 20 | 120 a minute, 60 s | **2 of 120** | 115 | miss | 163, 384 |
+| L | The same fleet | | | 20 a minute, 30 s | **0 of 10** | 4 | miss | 615, 1,034 |
+| M | 800104 | 400,000 | 19 | An incident's, 150 s | 1,866 of 1,900 | 25 | 3.17 s if steady, 4.04 s if long | 0.21, **8.4** |
+| N | The same fleet | | | 2,000 a minute, 20 s | 531 of 666 | 130 | 3.86 s | 0.31, **6.5** |
+| O | The same fleet | | | 200 at once, twice | 200 of 400 | 200 | about 4 s if taken | 0.06, 4.0 |
+| P | 800103, `57f6bfec` | 1,000,000 | 19 | 120 a minute, 60 s | **0 of 120** | 26 | miss | 819, 1,244 |
 
-| | Commit, seed | Hosts | Field machines | Load | Verified | p50 | p99 | Unheard in 10,000: all, worst class | Refused as overloaded |
-|---|---|--:|--:|---|--:|--:|--:|--:|--:|
-| A | `0e0ddfda`, 670101 | 1,000,000 | 24 | 120 a minute, 100 s | **52 of 200** | miss | miss | 21, 36 | 117 |
-| B | The same fleet | | | 120 a minute, 30 s | **26 of 60** | miss | miss | 25, 41 | 16 |
-| C | `0e0ddfda`, 670102 | 1,000,000 | 36 | 120 a minute, 60 s | **24 of 120** | miss | miss | 47, 56 | 63 |
-| D | The same fleet | | | 20 a minute, 36 s | 12 of 12 | 3.00 s | 4.08 s | 0.11, 0.8 | 0 |
-| E | `b60ee09c`, 670103 | 1,000,000 | 20 | 120 a minute, 60 s | **16 of 120** | miss | miss | 33, 68 | 94 |
-| F | `b60ee09c`, 670104 | 400,000 | The same 20 | 120 a minute, 30 s | 60 of 60 | 2.66 s | 3.91 s | 0.23, 2.4 | 0 |
-| G | The same fleet | | | 200 in one instant | 106 of 200 | 4.34 s | miss | 1.6, 142 | 94 |
-| H | The same fleet | | | 2,000 a minute, 12 s | 252 of 400 | 4.01 s | miss | 14, 136 | 146 |
-| I | The same fleet | | | An incident's, 40 s | No result | | | | |
+We replaced the worst machine after J, and left out the worst after L. K and P each began while one machine was still linking agents: 6,578 and 23 at the last look.
 
-In A, B and C, another 26, 9 and 19 questions were refused because the sweeper changed under them. **Every run that missed questions also left more running hosts unheard than the promised 1 in 10,000, and 5 on the worst class of link.**
+| | 50%, 90% and 99% heard, and closed (s) | Busiest thread, until 90% are heard | The sweeper changed | Field's cores busy | ...withheld: median, worst | Dropped by tunnels: sweepers', field's |
+|---|---|--:|--:|--:|--:|--:|
+| J | 1.49, never, never, 3.63 | | 6 times | 43% | 17%, 67% | 9 to 12%, 8.5% |
+| K | 1.07, 1.95, never, 3.62 | 62% | 0 | 34% | 14%, 47% | 7.8%, 2.7% |
+| L | 0.95, 2.40, never, 3.91 | 51% | 3 | 31% | 10%, 52% | 11 to 21%, 4.4% |
+| M | 0.47, 0.76, 1.34, 2.66 | 63% | 1 | 29% | 15%, 39% | 0.6 to 2.4%, 0.3% |
+| N | 0.81, 1.08, 1.80, 3.30 | 71% | 0 | 28% | 11%, 48% | 4.1%, 0% |
+| O | 0.92, 1.41, 2.03, 3.92 | 85% | 0 | 11% | 1%, 34% | 0.1%, 0% |
+| P | 0.97, 2.95, never, 3.62 | | 2 | 37% | 13%, 55% | 2 to 11%, 4.3% |
 
-Run I took 78 s to set up, making its monitors, and our limit of 100 s ended it before any answer was checked. The heavier loads were not tried on a million hosts, since 120 a minute already fails.
+Times are from a sweep's start, and are medians of the sweeps that gave an answer. Cores are *withheld* when a machine's host runs other work on them. The tunnels' drops are a share of the packets sent, on top of the lab's 20%.
 
-| | 50%, 90% and 99% heard (s) | Busiest thread, until 90% are heard | The sweeper changed | Field's cores busy | ...withheld: median, worst machine | Dropped by tunnels: queriers', field's | A querier's busiest second: Mbit/s in, out |
-|---|---|--:|--:|--:|--:|--:|--:|
-| A | 1.02, 1.69, 3.27 | 88% | 4 times | 33% | 13%, 47% | 8.5%, 2.0% | 240, 284 |
-| B | 1.03, 1.78, 3.25 | 92% | 2 | 36% | 15%, 48% | 13%, 2.7% | 233, 268 |
-| C | 0.93, 1.61, never | 83% | 5 | 27% | 21%, 60% | 11%, 1.2% | 247, 346 |
-| D | 0.73, 1.14, 1.65 | 82% | 0 | 20% | 13%, 51% | 2.1%, 1.1% | 161, 202 |
-| E | 1.22, 1.94, never | 82% | 2 | 33% | 23%, 43% | 9.2%, 3.0% | 174, 268 |
-| F | 0.38, 0.64, 1.23 | 72% | 0 | 29% | 12%, 42% | 0%, 0.5% | 133, 152 |
-| G | 1.02, 1.38, 2.33 | 73% | 0 | 14% | 3%, 37% | 1.5%, 0.1% | 390, 398 |
-| H | 0.59, 0.90, 2.68 | 84% | 0 | 25% | 11%, 49% | 1.2%, 0.1% | 440, 310 |
-
-The times are from a sweep's start, and are the medians of the sweeps that gave an answer. Cores are *withheld* when a machine's host runs other work on them. The tunnels' drops are a share of the packets sent, on top of the lab's 20%.
-
-## What limits it
+## What limits a million hosts
 
 We changed none of these by itself, so their shares of the blame are unknown.
 
-**The sweeper's protocol thread.** In D it used 0.49 of a core for ten sweeps in 38 s, where a querier that does not sweep uses about 0.1. So a sweep of a million hosts costs it about 1.4 s, nearly all in its own code, and it cannot make one a second, as it does at 400,000. No querier's machine averaged over 40% busy. More machines cannot help with this: the work for each host has to shrink, or be divided among threads or queriers.
+**The machines.** Each holds 5% of the hosts, so one that lags spoils every answer. The worst dropped 15% of what it sent in K, 33% in L, and about two thirds in J. In K a median of 36,000 hosts were still awaited when an answer closed.
 
-**The sweeper's datagrams.** In D a question took 96,000 datagrams and 23 MB out, and 153,000 and 22 MB in, with upkeep. A real link of 1 Gbit/s would carry that in 0.2 s each way. The tunnels dropped a tenth of what the queriers sent at 120 a minute, and nothing at 400,000 hosts. No socket's buffer overflowed on the machine that ran `bench`.
+**The rules took that for overload.** K ran 21 sweeps, 17 of them with one query, and refused the other questions. Yet 14 of those 17 were spoiled too, so refusing cured nothing. Only 44 of the 115 refusals came within 0.3 s.
 
-**Withheld cores.** In every run some machine lost over a third of its time. Each holds 3 to 5% of the hosts, so one that lags keeps a sweep from reaching 99%. In A, the last receipts often came from the worst machine.
+**The sweeper's thread still needs about 1.45 s a sweep.** In K it used 35.6 s for those sweeps, where a querier that did not sweep used 5.1 s. They were long sweeps with many repeats, on a machine that lost 22% of its time. The profile is flat: `malloc` has 7%, and nothing else over 4%.
 
-**The role of sweeper moves under load,** every 13 to 32 s at 120 a minute, although [overload is meant not to move it](../docs/takeover.md). Open questions are lost each time. Only E's commit logs why. Once the sweeper seemed poorly linked to its peers, once it had answered poorly, and once it reached 22 top relays where another reached 24. The tunnels' drops may explain all three, but they follow the sweeper, so moving cures nothing.
+**One bad machine unsettles an idle fleet.** Before J, with no question asked, healing kept changing its extra paths. So a new registry went out every 10 s, each querier's API threads took about 0.7 of a core, and the sweeper changed six times in four minutes. During J two changes of leader were followed by a false report of a rollback, and 9 questions were refused as locked. `0c27eb41` fixes a fault of that description, but we did not run it.
+
+## What limits 400,000
+
+**An incident waits for the tail.** A sweep hears 99% in 1.34 s, and its last receipt at 2.47 s. That host is on a satellite link in 56% of the answers and on DSL in 34%, and nearly always needs the direct path or four orders. The 25 refusals were of questions asked in the 15 s before the sweeper handed over, as poorly linked to its peers. The other 9 misses were `incomplete`, at the time of one volley.
+
+**At 2,000 a minute, too much is admitted.** All but one were verified for 10 s. Then a sweep of 34 queries closed after 2.6 s with witnesses still owed by 941 parts. **Five answers were `suspect`, with no fault but the load,** and advised `store move`. Nearly all the refusals followed.
+
+**200 at once behave as they should,** but their last receipt comes at 3.9 s on a field that is mostly idle.
+
+## Earlier runs
+
+In the same setting, on other machines. The median machine lost 3 to 23% of its time, and the worst 37 to 60%.
+
+| | Commit, seed | Hosts | Field | Load | Verified | p50 | p99 | Unheard in 10,000: all, worst class | 50%, 90% and 99% heard (s) | Busiest thread |
+|---|---|--:|--:|---|--:|--:|--:|--:|---|--:|
+| A | `0e0ddfda`, 670101 | 1,000,000 | 24 | 120 a minute, 100 s | 52 of 200 | miss | miss | 21, 36 | 1.02, 1.69, 3.27 | 88% |
+| B | The same fleet | | | 120 a minute, 30 s | 26 of 60 | miss | miss | 25, 41 | 1.03, 1.78, 3.25 | 92% |
+| C | `0e0ddfda`, 670102 | 1,000,000 | 36 | 120 a minute, 60 s | 24 of 120 | miss | miss | 47, 56 | 0.93, 1.61, never | 83% |
+| D | The same fleet | | | 20 a minute, 36 s | 12 of 12 | 3.00 s | 4.08 s | 0.11, 0.8 | 0.73, 1.14, 1.65 | 82% |
+| E | `b60ee09c`, 670103 | 1,000,000 | 20 | 120 a minute, 60 s | 16 of 120 | miss | miss | 33, 68 | 1.22, 1.94, never | 82% |
+| F | `b60ee09c`, 670104 | 400,000 | 20 | 120 a minute, 30 s | 60 of 60 | 2.66 s | 3.91 s | 0.23, 2.4 | 0.38, 0.64, 1.23 | 72% |
+| G | The same fleet | | | 200 at once | 106 of 200 | 4.34 s | miss | 1.6, 142 | 1.02, 1.38, 2.33 | 73% |
+| H | The same fleet | | | 2,000 a minute, 12 s | 252 of 400 | 4.01 s | miss | 14, 136 | 0.59, 0.90, 2.68 | 84% |
+
+Run I, an incident's, was ended by our own time limit before any answer was checked.
+In D a sweep cost the sweeper's thread about 1.4 s, and a question took 96,000 datagrams and 23 MB out, and 153,000 and 22 MB in. At 120 a minute the tunnels dropped a tenth of what the queriers sent. The sweeper changed every 13 to 32 s, once for reaching 22 top relays where another reached 24, and open questions were lost each time.
 
 ## Wrong guesses
 
 - **That more machines would help.** After A and B we dropped the worst machine and added 13. The field was less busy, more of its time was withheld, and C was worse.
-- **That we could pick quiet machines.** For E we kept 20 of those that had been among the quietest in C. They then lost more than the 36 had.
-- **That one machine's cores limit the heavy loads at 400,000.** With 200 cores, G and H verified 106 of 200 and 252 of 400. One quiet machine of 32 cores, at `c17c2856`, verified 115 and 252. The field was at most a quarter busy, so the limit is more likely in the sweeper and its rules.
+- **That we could pick quiet machines.** For E we kept 20 of the quietest in C, and they then lost more than the 36 had. In J, K and P the worst machine was a different one each time.
+- **That one machine's cores limit the heavy loads at 400,000.** With 200 cores, G and H verified 106 of 200 and 252 of 400. One quiet machine of 32 cores, at `c17c2856`, verified 115 and 252.
