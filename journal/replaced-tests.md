@@ -692,3 +692,14 @@ Somebody who had written none of them read these three. The first two had gone w
 | `a_minority_of_clocks_cannot_move_the_agreed_time_forward` | As strict. It moved with its code, and is now `a_minority_of_clocks_cannot_move_the_time_that_has_passed`. It has both old cases, in minutes since the time now runs on, and one more. |
 | `an_upload_is_refused_while_others_fill_the_room_and_let_in_once_one_ends` | Looser, and restored under its name. The new tests showed that one caller cannot fill the room, and that a room frees what is dropped. None had an upload refused for other callers' bytes, or let in afterwards. |
 | `hosts_that_enrol_before_any_relay_has_a_place_are_heard_once_one_has` | Looser, and tightened. Hosts may rightly be heard before their relay has a place, but the test then passed with a relay that carried nothing. Both stores must now have that relay. No host may be heard as usual while it is paused, and both must be once it runs. |
+
+## Since `69c2fd28`
+
+| Test | Change |
+|---|---|
+| `a_querier_that_is_cut_off_and_full_says_503_and_never_429` | It failed once with "it was never full". Its 160 questions with no key are fewer than the 410 that a token may have in flight, so it had relied on a race with the sweeps. It now asks 480 of those, and still 160 with a key. Its assertions are the same. |
+| `no_match_is_signed_under_a_wider_question_than_the_hunt_shows` | It asserted a narrowed promise, and is now `a_match_is_asked_to_sign_a_wider_question_too`. |
+| `a_host_is_judged_by_the_record_for_its_own_module_stream` | A mended PHP 8.1 beside a fix for 8.2 was a no, and now fails. The rule behind that no gave a false one for Node.js. |
+| The three tests in indicators' `archives/tests.rs` | They are now real scans, in `tallyproof/tests/scanner/archives.rs`. A second reader found them as strict. |
+| `a_script_is_recorded_with_its_own_hash…` | It pauses 0.1 s between writing and running. A script that is run sooner may now have no hash, which [closes a false no](finding-a-script.md). |
+| `resumed_from_memory`, `another_relay_shows_that_sixteen_keepers…` | Their scenes avoid the new ways of noticing, so that they still test the old ones. A second reader found them as strict. |

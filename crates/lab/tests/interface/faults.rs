@@ -158,14 +158,14 @@ fn a_querier_that_is_cut_off_and_full_says_503_and_never_429() {
     let rig = Rig::with_inventory(&[]);
     let client = &rig.client();
     rig.fault(&["isolate", "q1"]);
-    // These are more questions than one token may have in flight.
+    // Those with no key are more than one token may have in flight. The others take no place.
     let flood = || -> Vec<_> {
         thread::scope(|scope| {
             let ask = |n: usize| {
-                let key = n.is_multiple_of(2).then(|| format!("k{n}"));
+                let key = n.is_multiple_of(4).then(|| format!("k{n}"));
                 scope.spawn(move || client.ask_at(0, "n < 5", key.as_deref()).unwrap().status)
             };
-            (0..320)
+            (0..640)
                 .map(ask)
                 .collect::<Vec<_>>()
                 .into_iter()
@@ -180,7 +180,7 @@ fn a_querier_that_is_cut_off_and_full_says_503_and_never_429() {
     rig.say_others_are_down(&["q1"]);
     let codes = flood();
     assert!(codes.iter().all(|code| [200, 503].contains(code)), "{codes:?}");
-    let unkeyed = Vec::from_iter(codes.into_iter().skip(1).step_by(2));
+    let unkeyed = Vec::from_iter(codes.chunks(4).flat_map(|it| &it[1..]).copied());
     assert!(unkeyed.contains(&200), "it took no question");
     assert!(unkeyed.contains(&503), "it was never full");
 }
