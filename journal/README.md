@@ -68,7 +68,7 @@ Entries name releases by their commits, and [the changelog](../CHANGELOG.md) has
 | [where-the-time-goes](where-the-time-goes.md) | The merged timing core, at 400,000 hosts | A median of 2.5 to 2.8 s, against 2.8 to 3.1. At 600 a minute, 896 of 900 verified against 660. |
 | [the-sweepers-thread](the-sweepers-thread.md) | Fewer lookups and recounts, found by replaying a sweeper's calls | A sweep takes about half as much of that thread. The aim was several times less. |
 | [tunnels](tunnels.md) | WebSockets for hosts with no UDP, all asked as a sweep begins | With eight real hosts, 579 of 580 answers were verified at 20% loss, and 256 of 400 at 30%. |
-| [a-million-hosts](a-million-hosts.md) | A million hosts, on 25 to 41 machines | A quarter of 120 questions a minute were verified. The sweeper's thread is full. |
+| [a-million-hosts](a-million-hosts.md) | A million hosts, on 24 to 41 machines | At most a quarter of 120 questions a minute were verified, and on noisier machines next to none. The sweeper's thread needs 1.45 s a sweep. |
 | [incident-load](incident-load.md) | Judging every change by an incident's load, at 400,000 hosts | 99.6% of an incident's questions were verified, against 46%. The p99 is 4.1 s, and no target was met in full. |
 | [witnesses-in-turn](witnesses-in-turn.md) | A window on witnesses that follows their rate, over never refusing after a sweep has begun | It was the only one of five designs to pass the tests of both overloaded and stalled fleets. |
 | [pages](pages.md) | A fountain code for a sweep's text, over copies or repeats | Of 20 long questions at once, 18 were verified in the best run and none in others, against 0 or 1 before. Large stores on narrow lines then leave hosts unheard. |
