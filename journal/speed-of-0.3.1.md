@@ -35,3 +35,33 @@ Verifying and signing then took 0.02 s typically and 0.16 s at p99, and saving 0
 | **An incident's p99 on one machine** | **2.0** |
 
 That is calculated. An incident's p99 is twice it. A lone sweep's last receipt comes 0.1 to 0.5 s after the links' limit, and a volley's 1.7 s after.
+
+## Single runs
+
+These were on seed 120001, on which the rules were tuned, or on the fresh fleet that each run of the script for head offices makes. Builds were those of the hour, so none has every change.
+
+| Load | Target | Before | After |
+|---|---|--:|--:|
+| An incident for 95 s: verified | 99.9% | 1,125 of 1,140 | 1,196 of 1,200 |
+| ...unheard in 10,000: all, worst class | 1, 5 | 3.95, 16.5 | 1.38, 6.4 |
+| Five stores of 4,000 to 8,000 hosts | 99% | 84% | 400 of 400 |
+| ...with loss in bursts | 99% | 4% | 384 of 400 |
+| 2,000 a minute | 99% | 221 of 333 | 390 of 400 |
+| 200 at once: verified | All that is taken | 110 | 102 of 106 |
+| ...the median refusal | 0.3 s | | 0.08 s |
+| 13,000 a minute for 5 s: verified | All that is taken | | 82 of 1,083. Over a tenth of the refusals took 1.5 s |
+| ...50 a minute, from 20 s later | Normal | | 5 of 5, median 2.1 s |
+| 600 a minute: median | | | 3.4 s, where 0.3.0 had 3.0 to 3.2 on other seeds |
+
+"Before" is `69c2fd28`, but for the head offices, which are earlier runs of 0.3.0. [A million hosts](a-million-hosts.md) have their own entry. An incident of ten minutes, and one through the clients' retries, were not run.
+
+## What stands in the way
+
+| Missed | Why |
+|---|---|
+| An incident's p99 | A volley's last receipt comes 3.3 s into its sweep. [Briefs](briefs.md) cut its bytes, but it still takes twice as long as 27 short questions to hear half of the hosts. An ordinary question waits up to 1 s for a sweep that takes 2.0 to 2.7 s. More sweeps than one a second filled this machine, and were no faster. |
+| Its last misses | Volleys' answers that are still incomplete at the deadline. |
+| 1.75 s at 50 a minute | The last running host is heard after 1.7 to 2.1 s. The tail was not worked on. |
+| 2,000 a minute | It takes nearly all 32 cores. No role's CPU was cut but the sweeper's thread's. |
+| A flood | Refusing it starves the machine, so the sweep that was admitted heard half of the hosts after 1.7 s, and not 1.1. |
+| A million hosts | The sweeper's thread needs 1.45 s a sweep, and was not divided. |

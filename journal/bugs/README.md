@@ -491,6 +491,7 @@ Models found these, in `57f6bfec` or in the fixes since. [What the fixes cost](.
 | [A library in the image of a disk is denied](r4-library-in-a-disk-image.md) | open |
 | [A long monitor stops when its advisory gains a list](r4-long-monitor-stops-as-its-advisory-grows.md) | open |
 | [A mended host fails if another vendor names its package differently](r4-another-vendors-name.md) | open |
+| [After a rollback, a monitor can fire by an earlier question](r4-rollback-fires-by-an-earlier-question.md) | open |
 | [Relays can hide the matches of an answer that was lost with its sweeper](r4-unsaved-answer-teaches-no-successor.md) | open |
 | [`matches` denies a cut name in a row with no column of a process](r4-pattern-against-a-cut-name.md) | open |
 | [A brief made matching hosts fail](r4-brief-failed-matching-hosts.md) | partly fixed |
@@ -556,6 +557,7 @@ Models found these, in `57f6bfec` or in the fixes since. [What the fixes cost](.
 | [A power cut could leave a confirmed change only in the logs](r4-applying-was-not-synced.md) | fixed |
 | [A process's name took in a sensitive argument](r4-name-took-in-an-argument.md) | fixed |
 | [A querier whose history has parted does not say so](r4-parted-querier-does-not-say-why.md) | fixed |
+| [A quiet store kept the files that a compaction had replaced](r4-replaced-log-files-stayed.md) | fixed |
 | [A receiver that hung stopped the fleet's questions](r4-hung-webhook.md) | fixed |
 | [A record with Go's `custom_ranges` means every version](r4-go-custom-ranges.md) | fixed |
 | [A repeat got a final 400 in place of its saved answer](r4-repeat-is-refused-after-a-withdrawal.md) | fixed |

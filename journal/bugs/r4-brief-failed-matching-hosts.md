@@ -12,4 +12,4 @@
 
 **Test.** `a_match_does_not_make_the_rest_of_an_abridged_question_cost_more` in `crates/question/tests/abridged.rs`.
 
-**What is left.** A host on which thousands of values each equal a hash still fails, if the question goes through them all. `nor_do_thousands_of_matches` is expected to fail.
+**What is left.** A host on which thousands of values each equal a hash still fails, if the question goes through them all. `thousands_of_matches_do_not_make_an_abridged_question_cost_more` is expected to fail.

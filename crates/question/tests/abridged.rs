@@ -170,6 +170,6 @@ fn a_match_does_not_make_the_rest_of_an_abridged_question_cost_more() {
 #[test]
 // Known bug (degraded): journal/bugs/r4-brief-failed-matching-hosts.md
 #[should_panic(expected = "the brief cost more")]
-fn nor_do_thousands_of_matches() {
+fn thousands_of_matches_do_not_make_an_abridged_question_cost_more() {
     verdict_among_many_files(|_| SHA.into());
 }

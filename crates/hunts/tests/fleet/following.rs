@@ -264,9 +264,11 @@ fn a_cleared_host_that_is_asked_anew_gets_a_second_row_and_its_first_stays_clear
 
 #[test]
 fn a_match_is_asked_to_sign_a_wider_question_too() {
-    let mut hunt = cleared();
-    revise(&mut hunt, "has(skimmer) || bad");
-    assert!(hunt.ask(TILL, STARTED_S, tallyproof_hunts::Spell::All).unwrap().wants_signature);
+    for expression in ["has(skimmer)", "has(skimmer) || bad"] {
+        let mut hunt = cleared();
+        revise(&mut hunt, expression);
+        assert!(hunt.ask(TILL, STARTED_S, tallyproof_hunts::Spell::All).unwrap().wants_signature);
+    }
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Taking expired answers and purged log entries off the disk. Each querier does it at its own pace.
 
-use std::time::Instant;
+use std::fs;
+use std::time::{Duration, Instant};
 
 use fjall::{Keyspace, Readable};
 
@@ -12,6 +13,8 @@ const ANSWERS_PER_STEP: usize = 2000;
 /// Compact once the deleted answers exceed a twentieth of the remaining ones.
 const WASTE_RATIO: u64 = 20;
 const MAX_PURGED_BYTES: u64 = 96 << 20;
+const MAX_REPLACED_BYTES: u64 = 32 << 20;
+const LET_GO_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Default)]
 pub struct Sweeper {
@@ -21,6 +24,7 @@ pub struct Sweeper {
     /// What the log's files held at their last compaction, other than entries.
     lasting_bytes: u64,
     log_rests_until: Option<Instant>,
+    lets_go_at: Option<Instant>,
 }
 
 impl Sweeper {
@@ -42,6 +46,10 @@ impl Sweeper {
             // Nothing is freed while a backup or a copy has a view of it, which may be for hours.
             let was_in_vain = beside_entries() > self.lasting_bytes + MAX_PURGED_BYTES;
             self.log_rests_until = was_in_vain.then(|| began + 10 * began.elapsed());
+        }
+        if Some(began) > self.lets_go_at && replaced_bytes(&store.log) > MAX_REPLACED_BYTES {
+            let_go(store)?;
+            self.lets_go_at = Some(began + LET_GO_EVERY);
         }
         Ok(self)
     }
@@ -70,15 +78,23 @@ impl Sweeper {
 /// Forces compaction. A blob of evidence is freed only when a compaction reaches its small index
 /// entry, which could otherwise take months.
 fn reclaim(store: &Store, keyspace: &Keyspace) -> Result<(), Fault> {
-    // `fjall` releases old versions only at a flush, and only those older than its latest write.
-    let let_go = || {
-        store.put(&store.log, keys::DUMMY_WRITE, &[])?;
-        store.rewrite_journal()
-    };
     // The first compaction finds out which blob files are stale, and the second drops or rewrites them.
     for _ in 0..=usize::from(keyspace.is_kv_separated()) {
-        let_go()?;
+        let_go(store)?;
         keyspace.major_compact()?;
     }
-    let_go()
+    let_go(store)
+}
+
+/// `fjall` releases old versions only at a flush, and only those older than its latest write.
+fn let_go(store: &Store) -> Result<(), Fault> {
+    store.put(&store.log, keys::DUMMY_WRITE, &[])?;
+    store.rewrite_journal()
+}
+
+/// The files that a compaction has replaced. A store that then falls quiet would keep them.
+fn replaced_bytes(keyspace: &Keyspace) -> u64 {
+    let files = fs::read_dir(keyspace.path().join("tables")).into_iter().flatten().flatten();
+    let bytes: u64 = files.flat_map(|it| it.metadata()).map(|it| it.len()).sum();
+    bytes.saturating_sub(keyspace.disk_space())
 }
