@@ -1,6 +1,6 @@
 # Load is judged by the first half of a sweep
 
-**No late store gets a question refused now, and most of an overload's excess is refused at once.** The aim of replacing pace, width, window and stages by one budget was missed: one measured figure now spaces and admits, and the older rules still stand behind it.
+**No late minority of the stores gets a question refused now, and most of an overload's excess is refused at once.** The aim of replacing pace, width, window and stages by one budget was missed: one measured figure now spaces and admits, and the older rules still stand behind it.
 [The runs in turn with 0.3.0](speed-of-0.3.1.md) have the results. The runs below are single ones at 400,000 uneven hosts on seed 120001, which has a store of 2,685 hosts on a thin link.
 
 ## The problem

@@ -1,5 +1,32 @@
 # The speed of 0.3.1
 
+**An incident's load has far fewer misses and unheard hosts than with 0.3.0, but every target for the wait was missed.** No answer was wrong.
+
+## In turn with 0.3.0
+
+`57f6bfec` and `868ef333` ran in turn on one 32-core machine, with 400,000 uneven hosts, on the fresh seeds 130101 to 130103. Cells give the three runs in order, and a miss counts as 5 s. The machine's host withheld 37, 106 and 63 CPU-seconds from the old runs, and 18 to 20 from the new, which favours the new.
+
+    SEED=130101 scripts/load-table 50:24 incident:60 2000:10
+
+| Load | Target | 0.3.0 | Now |
+|---|---|--:|--:|
+| An incident: verified, of 760 | 99.9% | 737, 722, 730 | **752,** 760, 760 |
+| ...p99 | 3.0 s | a miss each time | a miss, 3.94, 3.92 |
+| ...long questions verified, of 40 | | 20, 20, 20 | 33, 40, 40 |
+| ...ordinary questions' median | | 3.07, 3.26, 3.36 | 3.06, 2.81, 2.99 |
+| ...unheard in 10,000 | 1 | 0.98, 0.99, 0.96 | 0.07, 0.13, 0.05 |
+| ...on the worst class of link | 5 | 5.4, 4.6, 26.0 | 0.6, 0.6, 1.3 |
+| ...new monitors on time, of 500 | | 475, 464, 432 | 486, 500, 486 |
+| 50 a minute, all 20 verified: median | 1.75 s | 2.42, 2.33, 2.82 | 2.38, 2.36, 2.38 |
+| ...slowest | 2.5 s | 3.19, 3.14, 3.24 | **3.27, 3.55, 3.60** |
+| ...CPU-seconds a question | | 14.3, 15.9, 16.3 | 15.8, 17.9, 15.0 |
+| 2,000 a minute: verified, of 333 | 99% | 312, 288, 329 | 331, 319, 318 |
+| ...`suspect` | 0 | 0, 0, 1 | 1, 0, 3 |
+| ...the median refusal | 0.3 s | | 0.02 s each time |
+| ...unheard on the worst class | 5 | 0.3, 22.8, 6.6 | 2.1, 0.8, 1.5 |
+
+At 50 a minute the slowest answer was later in all three pairs, which was not traced. The gain at 2,000 a minute is within the old runs' range. The monitors that were not on time in the new runs had no first check, so `bench` exited with 1. The changes were not timed one by one at this size.
+
 ## Where an incident's time went
 
 One quiet machine with 32 cores (AMD EPYC) played 400,000 uneven agents, 3,000 relays and five queriers, on seed 120001. Builds had `CARGO_PROFILE_RELEASE_LTO=false`.
