@@ -1,10 +1,12 @@
 //! Queriers whose own copy of the ledger is not the truth.
 
+use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use tallyproof_api::client::Progress;
 use tallyproof_sketch::ANY_NUMBER;
 
 use crate::rig::{Rig, eventually};
@@ -119,4 +121,18 @@ fn a_querier_that_may_have_missed_that_a_fact_is_searchable_sends_its_asker_to_a
     ["q1", "q2"].iter().for_each(|querier| rig.signal(querier, Signal::STOP));
     rig.say_others_are_down("q3");
     assert_eq!(status(), 503);
+    assert_eq!(analyst.watching(drop).ask_at(2, "pin == 7", None).unwrap().status, 503);
+}
+
+#[test]
+fn progress_shows_no_host_until_a_majority_has_confirmed_the_token_but_is_not_silent() {
+    let rig = Rig::start(3, 3, 2);
+    rig.await_hosts(2, 2);
+    ["q1", "q2"].iter().for_each(|querier| rig.signal(querier, Signal::STOP));
+    let (note, noted) = mpsc::channel();
+    let watching = rig.client.watching(move |it| note.send(it).unwrap());
+    assert_eq!(watching.ask_at(2, "true", None).unwrap().status, 503);
+    let mut seen = Vec::from_iter(noted.try_iter());
+    seen.dedup();
+    assert_eq!(seen, [Progress { heard: 0, matched: 0, pending: 2 }]);
 }

@@ -105,6 +105,7 @@ pub fn router(state: AppState) -> Router {
         .layer(from_fn(replies::mark_if_out_of_date))
         .layer(from_fn_with_state(Arc::default(), shares::limit))
         .layer(from_fn_with_state(state.metrics.clone(), around_every_request))
+        .layer(from_fn_with_state(state.clone(), progress::stream_if_wanted))
         .layer(console::allow_other_queriers(&state.config.peers))
         .with_state(state)
 }

@@ -19,9 +19,7 @@ use tallyproof_access::trust::Trust;
 use tallyproof_api::explain::{self, Explanation};
 use tallyproof_api::token::Token;
 use tallyproof_asking::pipeline::{self, Pipeline};
-use tallyproof_asking::sweeper::Sweeper;
 use tallyproof_ledger::{HistoryFilter, Keyed, Ledger, PAGE_BYTES};
-use tallyproof_membership::registry::Fleet;
 use tallyproof_overlay::WatchId;
 use tallyproof_protocol::Prompt;
 use tallyproof_question::Question;
@@ -34,7 +32,7 @@ use tokio::task::JoinHandle;
 use utoipa::{IntoParams, ToSchema};
 
 use super::extract::{Analyst, Body, Path, Query, Reader, Received, bearer};
-use super::progress;
+use super::progress::Watch;
 use super::replies::{catch_up, json_bytes};
 use crate::http::refused::Refused;
 
@@ -145,34 +143,24 @@ pub async fn ask(
     State(tokens): State<Arc<TokenStore>>,
     State(trust): State<Arc<Trust>>,
     State(pipeline): State<Arc<Pipeline>>,
-    State(sweeper): State<Arc<Sweeper>>,
-    State(fleet): State<Arc<Fleet>>,
     Extension(Received(received)): Extension<Received>,
+    watch: Option<Extension<Arc<Watch>>>,
     Analyst(token): Analyst,
     headers: HeaderMap,
     Query(explain): Query<Explain>,
     Body(ask): Body<Ask>,
 ) -> Result<Response, Refused> {
-    let (watched, secret) = (progress::watch_id(&headers), bearer(&headers)?.to_owned());
+    let watched = watch.as_ref().map(|it| it.begin());
     // With no majority by then, there would be no time to ask another querier, or to save.
     let confirming =
         trust.confirm(received, received + (ask.deadline(received) - received) * 2 / 3);
-    let beginning =
-        begin((ledger, tokens.clone(), pipeline), (token, &headers), ask, (received, watched));
+    let beginning = begin((ledger, tokens, pipeline), (token, &headers), ask, (received, watched));
     // The sweep runs meanwhile, and nothing of it is shown before.
     let (begun, confirmed) = tokio::join!(beginning, confirming);
     confirmed?;
-    let reply = async move {
-        let answered = begun?.await.map_err(|_| Refusal::unavailable("this querier is stopping"));
-        explain.add_to(answered??)
-    };
-    let Some(id) = watched else { return Ok(reply.await.map(json_bytes)?) };
-    // Any other reply is confirmed as it leaves its handler, which a stream does too soon.
-    let confirmed = async move {
-        let reply = reply.await;
-        tokens.confirm(&secret).and(reply)
-    };
-    Ok(progress::events((sweeper, id), fleet.newest().registered, confirmed))
+    watch.inspect(|it| it.confirm());
+    let answered = begun?.await.map_err(|_| Refusal::unavailable("this querier is stopping"))?;
+    Ok(explain.add_to(answered?).map(json_bytes)?)
 }
 
 impl Ask {
