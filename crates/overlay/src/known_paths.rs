@@ -1,4 +1,4 @@
-//! Keeps the addresses from which hosts have knocked, across a restart.
+//! Keeps the addresses from which hosts have knocked, across a restart or a power cut.
 //!
 //! Hosts knock only every 25 s, and a knock may be lost. A querier that has neither this file nor the
 //! leader's addresses cannot ask hosts that relays hide, so it verifies few answers until they knock.
@@ -62,7 +62,7 @@ async fn save(path: PathBuf, overlay: Arc<Overlay>) -> Result<(), Refusal> {
         let Some(known) = whole(&overlay).await else { continue };
         pause = PAUSE + PAUSE_PER_HOST * known.len() as u32;
         let path = path.clone();
-        let write = move || files::write(&path, &postcard::to_stdvec(&known)?);
+        let write = move || files::write_synced(&path, &postcard::to_stdvec(&known)?);
         match run_blocking(write).await {
             Ok(()) => saved = changes,
             // The ledger reports a disk that fails.

@@ -98,6 +98,9 @@ pub fn headline(answer: &Answer) -> String {
         Status::Incomplete if answer.cause() == Some(Doubt::RegistryIncomplete) => {
             format!("The registry may lack hosts; {matches}")
         }
+        Status::Incomplete if answer.cause() == Some(Doubt::AddressesLost) => {
+            format!("The unheard hosts could not yet be asked without relays; {matches}")
+        }
         Status::Incomplete if count == 0 => "Time ran out before any match was proven".into(),
         Status::Incomplete => format!("Time ran out; so far, {matches}"),
         _ if count > 0 => upper_first(&matches) + &lacking_stores(answer),

@@ -566,6 +566,7 @@ impl Querier {
         self.earlier.remember_open(query.show(), withheld, (receipts, unix_ms), doubted);
         let awaits_knocks =
             self.awaits_knocks((receipts, started_at), (&query.request.scope, query.matched));
+        collected.awaits_knocks = awaits_knocks && collected.complete;
         collected.complete &= !awaits_knocks;
         for (caller, &(ticket, asked_ms)) in query.callers().zip(&query.request.callers) {
             self.events.push_back(match is_refused {

@@ -29,6 +29,8 @@ pub enum Doubt {
     /// The querier could not confirm with a majority what it knows of the fleet.
     NoMajority,
     OutOfTime,
+    /// The queriers have lost the hosts' addresses, and could not ask the unheard ones without relays.
+    AddressesLost,
     /// The question failed on so many hosts that it has not been answered.
     TooManyFailed,
     /// Too many hosts lack a list that the question reads.

@@ -136,6 +136,10 @@ impl Statement {
                 let step = self.extensions.obstacle().map_or("ask again", |it| it.advice());
                 format!("time ran out before the fleet had answered, so {effect}; {step}")
             }
+            Some(Shortfall::AddressesLost) => format!(
+                "the queriers have lost the hosts' addresses, and could not ask the unheard hosts \
+                 without relays, so {effect}; ask again in a minute"
+            ),
             Some(Shortfall::NotAskedYet) => NOT_ASKED_YET.into(),
             Some(Shortfall::Failure(failure)) => failure.to_string(),
             Some(Shortfall::RegistryIncomplete) => REGISTRY_INCOMPLETE.into(),

@@ -8,6 +8,7 @@ use crate::{Alarm, Doubt, Failure, Sample};
 pub enum Shortfall {
     Alarm(Alarm),
     OutOfTime,
+    AddressesLost,
     NotAskedYet,
     Failure(Failure),
     RegistryIncomplete,
@@ -37,6 +38,8 @@ impl Statement {
         let hears_none = self.version >= Version::V4 && coverage.hears_none_in_scope();
         let unfinished = if self.awaits_its_only_hosts() {
             Shortfall::NotAskedYet
+        } else if self.extensions.are_addresses_lost() {
+            Shortfall::AddressesLost
         } else {
             Shortfall::OutOfTime
         };
@@ -59,6 +62,7 @@ impl Shortfall {
             Self::Alarm(Withheld { .. }) => Doubt::WitnessesWithheld,
             Self::Alarm(Hidden { .. }) => Doubt::MatchesHidden,
             Self::OutOfTime => Doubt::OutOfTime,
+            Self::AddressesLost => Doubt::AddressesLost,
             Self::Failure(MostlyFailed { .. } | Unscanned { .. }) => Doubt::TooManyFailed,
             Self::Failure(Lacking { .. } | LackingInStores { .. }) => Doubt::ListNotSpread,
             Self::Failure(NotAwaited { .. }) => Doubt::WitnessesNotAwaited,

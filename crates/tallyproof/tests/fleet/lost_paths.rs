@@ -28,4 +28,5 @@ fn queriers_that_have_all_lost_the_hosts_addresses_verify_no_zero_that_lacks_a_h
         answer["interval"] == json!([0, 1]) && !answer["warnings"].to_string().contains("keeper")
     });
     assert_eq!(answer["status"], "incomplete", "{answer}");
+    assert_eq!(answer["doubts"][0], "addresses_lost", "{answer}");
 }

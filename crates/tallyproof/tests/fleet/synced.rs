@@ -62,3 +62,17 @@ fn a_querier_syncs_the_name_of_every_directory_and_blob_file_of_its_ledger() {
     });
     assert_eq!(unsynced, []);
 }
+
+/// Or queriers that lose power together verify few answers until the hosts have knocked again.
+#[test]
+fn a_querier_syncs_the_hosts_addresses() {
+    let mut rig = Rig::start(3, 1, 2);
+    rig.stop("q1", Signal::TERM);
+    let file = rig.path("data/q1/paths.bin");
+    fs::remove_file(&file).ok();
+    rig.launch_under("q1", &STRACE);
+    eventually("it has saved the addresses", || file.exists());
+    rig.stop("q1", Signal::TERM);
+    let trace = fs::read_to_string(rig.path("trace")).unwrap();
+    assert!(trace.lines().any(|it| it.contains(" fsync(") && it.contains("paths.bin")));
+}

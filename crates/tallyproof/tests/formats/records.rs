@@ -36,6 +36,7 @@ fn check_evidence(version: Version) {
     for (name, obstacle) in examples.of::<Obstacle>() {
         samples.json(format!("extensions: {name}"), &Extensions::new(Some(obstacle)));
     }
+    samples.json("extensions: addresses lost", &Extensions::default().with_addresses_lost(true));
     samples.assert_are_those_in(&format!("evidence-{}.txt", u64::from(version)));
 }
 

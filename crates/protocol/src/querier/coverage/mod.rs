@@ -55,6 +55,8 @@ pub struct Collected {
     /// and were not heard, count as not asked. Those in its scope are unheard all the same.
     pub(super) parts_not_awaited: Vec<usize>,
     pub(super) complete: bool,
+    /// Whether it would be complete, if the querier knew where the unheard hosts are.
+    pub(super) awaits_knocks: bool,
     pub(super) direct_path: DirectPath,
     pub(super) waited_for: WaitedFor,
     pub timeline: Timeline,
@@ -146,6 +148,7 @@ impl Collected {
             is_registry_incomplete: false,
             parts_not_awaited: Vec::new(),
             complete: false,
+            awaits_knocks: false,
             direct_path: DirectPath::default(),
             waited_for: WaitedFor::default(),
             timeline: Timeline::default(),
@@ -264,7 +267,7 @@ impl Collected {
             proofs: std::mem::take(&mut self.proofs),
             suspected_relays: std::mem::take(&mut self.suspected_relays),
             suspected_forgers: std::mem::take(&mut self.suspected_forgers),
-            extensions: Extensions::new(self.obstacle),
+            extensions: Extensions::new(self.obstacle).with_addresses_lost(self.awaits_knocks),
         };
         let low = self.low_ranked(&statement.hosts);
         (statement.witnesses, statement.not_awaited) = self.testimony(&statement, &low);
