@@ -18,6 +18,7 @@ mod lineage;
 mod machine;
 mod missed;
 mod notices;
+mod pause;
 mod platform;
 mod service;
 mod standing_by;

@@ -18,6 +18,7 @@ use tallyproof_registry::{Credentials, SecretKey};
 use crate::config::AgentConfig;
 use crate::lineage::Lineage;
 use crate::machine::Machine;
+use crate::pause::Pause;
 
 /// The longest that a shutdown is held up.
 const STOP_WITHIN: Duration = Duration::from_secs(3);
@@ -38,6 +39,7 @@ pub struct Notices {
     is_physical: bool,
     queriers: ClientConfig,
     longest_retry: Duration,
+    pause: Arc<Pause>,
     progress: Arc<Mutex<Progress>>,
     waker: Waker,
 }
@@ -76,6 +78,7 @@ impl Notices {
             is_physical,
             queriers: ClientConfig { url, ca_cert, proxy: config.proxy.clone(), ..<_>::default() },
             longest_retry: longest_retry(credentials.agent.0),
+            pause: Arc::default(),
             progress: Mutex::new(Progress::Asking).into(),
             waker,
         }
@@ -161,6 +164,7 @@ impl Notices {
     /// Tells the agent whether it has leave, and has the next notices name any twin that it has met.
     pub fn follow(&self, now: Time, agent: &mut Agent) {
         agent.set_leave(now, self.leave());
+        self.pause.follow(agent.callers(now));
         self.notifier.claim(|claim| {
             if std::mem::replace(&mut claim.twin, agent.twin(now)).is_none() && claim.twin.is_some()
             {
@@ -200,7 +204,8 @@ impl Notices {
                     let is_refused = (400..500).contains(&status) && status != 429;
                     let longest = if is_refused { LONGEST_PAUSE } else { self.longest_retry };
                     pause = pause.min(longest);
-                    thread::sleep(pause.mul_f64(rand::random_range(0.75..1.25)));
+                    let drawn = pause.mul_f64(rand::random_range(0.75..1.25));
+                    if is_refused { thread::sleep(drawn) } else { self.pause.take(drawn) }
                     pause = if progress == Progress::Asking { pause * 2 } else { FIRST_PAUSE };
                 }
             }

@@ -79,6 +79,12 @@ impl Agent {
         }
     }
 
+    /// How many hosts may be waiting to ask for leave, if a sweep has just said so.
+    pub fn callers(&self, now: Time) -> Option<u32> {
+        let latest = self.open.last().filter(|it| now - it.opened_at <= TUNING.sweep_lifetime)?;
+        latest.opened.signed.sweep.callers
+    }
+
     pub fn greet_at_once(&mut self, now: Time) {
         self.twins().greet_at_once(now);
         self.set_timer();

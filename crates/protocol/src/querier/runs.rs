@@ -33,6 +33,11 @@ impl Runs {
         Leave { at_start, of_backup, ..Leave::default() }
     }
 
+    /// See [`crate::wire::Sweep::callers`]. Any of the `unheard` hosts may lack leave too.
+    pub fn callers(&self, unheard: u32) -> Option<u32> {
+        Some(self.without_leave.len() as u32).filter(|&it| it > 0).map(|it| it + unheard)
+    }
+
     /// Takes a sweep's receipts, but for the hosts that have been looked at before.
     pub fn note_strays(
         &mut self,

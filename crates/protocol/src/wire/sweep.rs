@@ -27,6 +27,10 @@ const EXTENT: u8 = 1;
 const GROUPED: u8 = 2;
 const IMPRINT: u8 = 3;
 const BRIEF: u8 = 4;
+const CALLERS: u8 = 5;
+
+/// The most that the last of those takes.
+const CALLERS_BYTES: usize = 8;
 
 /// What a sweep's key encrypts. Each has a keystream of its own.
 #[derive(Clone, Copy)]
@@ -67,6 +71,9 @@ pub struct Sweep {
     pub grouped: u8,
     #[serde(skip)]
     pub paged: Option<Paged>,
+    /// While some hosts answer without leave: how many may be waiting to ask for it. It travels in an extension.
+    #[serde(skip)]
+    pub callers: Option<u32>,
 }
 
 /// The questions of a sweep that has no room for them. Only the imprints travel with it, in extensions.
@@ -150,6 +157,7 @@ impl Sweep {
             questions: Vec::new(),
             grouped: questions::grouped(contents.prompts) as u8,
             paged: None,
+            callers: None,
         };
         let seal = |contents: Contents<'_>, form| {
             let stream = if form == Form::Plain { Stream::Plain } else { Stream::Whole };
@@ -264,17 +272,19 @@ impl Sweep {
         self.sign_with(None, fleet)
     }
 
-    /// Leaves out the extent, and then the moved stores, if the questions leave no room for them.
+    /// Leaves out the callers, then the extent, and then the moved stores, if the questions leave no room for them.
     pub fn sign_with(mut self, extent: Option<Extent>, fleet: &SecretKey) -> SignedSweep {
         let room = questions::MAX_PACKED_BYTES.saturating_sub(self.questions.len());
         if room < MovedStore::MAX_BYTES {
             self.moved.clear();
         }
         let extent = extent.filter(|_| room >= MovedStore::MAX_BYTES + Extent::MAX_BYTES);
+        self.callers.take_if(|_| room < MovedStore::MAX_BYTES + Extent::MAX_BYTES + CALLERS_BYTES);
         let grouped = Some(self.grouped).filter(|&it| it > 0);
         let more = More::default().with_any(EXTENT, extent).with_any(GROUPED, grouped);
         let more = more.with_any(IMPRINT, self.paged.as_ref().map(|it| it.imprint));
         let more = more.with_any(BRIEF, self.paged.as_ref().and_then(|it| it.brief));
+        let more = more.with_any(CALLERS, self.callers);
         let sent = Self { queries: self.plain_queries(), ..self.clone() };
         let bytes = match more.0.is_empty() {
             true => postcard::to_stdvec(&sent),
@@ -296,6 +306,7 @@ impl SignedSweep {
         let sweep = Sweep {
             queries: imprint.map_or(sweep.queries, |it| it.queries),
             paged: imprint.map(|imprint| Paged { imprint, brief, pages: [None, None] }),
+            callers: more.get(CALLERS),
             ..sweep
         };
         let fits = imprint.map_or(sweep.queries() <= Verdicts::FIRST, Imprint::is_sound)

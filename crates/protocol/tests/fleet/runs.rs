@@ -55,6 +55,22 @@ fn nobody(world: &mut World) -> (Option<[u64; 2]>, u64) {
 }
 
 #[test]
+fn sweeps_tell_the_hosts_that_lack_leave_how_many_they_are() {
+    let mut world = warm_world(1);
+    world.loss = 0.0;
+    let told = |world: &mut World| {
+        (0..2).for_each(|_| _ = nobody(world));
+        world.agents[1].callers(world.now)
+    };
+    assert_eq!(told(&mut world), None);
+    restart(&mut world, &[0, 1, 2], 7);
+    assert_eq!(told(&mut world), Some(3));
+    assert_eq!(world.agents[1].callers(world.now + ms(10_000)), None, "the queriers may be down");
+    give_leave(&mut world);
+    assert_eq!(told(&mut world), None);
+}
+
+#[test]
 fn runs_that_the_sweeper_does_not_know_spoil_no_tag_and_say_no_only_with_leave() {
     for hosts in [vec![0, 1], Vec::from_iter(0..HOSTS)] {
         let (mut world, restarted) = (warm_world(1), hosts.len() as u64);

@@ -28,6 +28,8 @@ fn datagrams_change_only_with_their_version() {
     samples.postcard("an announcement", &Announcement::new(&key(1), 300));
     let signed = examples.one::<Sweep>().sign_with(Some(examples.one()), &key(1));
     samples.bytes("a sweep with an extent", &signed.bytes);
+    let signed = Sweep { callers: Some(400_000), ..examples.one() }.sign(&key(1));
+    samples.bytes("a sweep with a number of callers", &signed.bytes);
     samples.assert_are_those_in(&format!("datagrams-{VERSION}.txt"));
 }
 

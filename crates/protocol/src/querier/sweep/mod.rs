@@ -193,6 +193,7 @@ impl FleetState {
             term: self.term,
             open_behind,
             moved: self.moved_stores(&topology.registry, serial.number),
+            callers: self.runs.callers(self.unheard_hosts),
             ..Sweep::new(serial, version, nonce, contents, &key.question_secret())
         };
         if sweep.is_long() && self.takes_briefs(topology) {
