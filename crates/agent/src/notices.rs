@@ -205,7 +205,11 @@ impl Notices {
                     let longest = if is_refused { LONGEST_PAUSE } else { self.longest_retry };
                     pause = pause.min(longest);
                     let drawn = pause.mul_f64(rand::random_range(0.75..1.25));
-                    if is_refused { thread::sleep(drawn) } else { self.pause.take(drawn) }
+                    if is_refused {
+                        thread::sleep(drawn)
+                    } else {
+                        self.pause.take(drawn)
+                    }
                     pause = if progress == Progress::Asking { pause * 2 } else { FIRST_PAUSE };
                 }
             }

@@ -135,6 +135,13 @@ pub fn all() -> Vec<Scene> {
             ask(AMinute(120), 5.0).with(Start).row("first-5-s"),
             ask(AMinute(120), 10.0).row("then"),
         ]).on(Stores(0.7)),
+        scene("store/three-in-ten", Small(12_000), Uneven, vec![
+            ask(AMinute(300), 5.0).row("before"),
+            ask(AMinute(300), 5.0).with(SwitchOff).row("closing"),
+            unscored(AMinute(50), 10.0),
+            ask(AMinute(300), 5.0).with(Start).row("opening"),
+            ask(AMinute(300), 10.0).row("then"),
+        ]).on(Stores(0.3)),
 
         // Relays and agents that work on the timing.
         scene("attack/primary-stalls", Small(4000), Uneven, vec![ask(AMinute(50), 15.0).with(Corrupt(OfVictims(1), &[Mode::Stall]))]).about(InSmallStore(10), 0).fleets(3),
