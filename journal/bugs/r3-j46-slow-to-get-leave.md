@@ -1,6 +1,6 @@
 # A host that starts in an outage is slow to get leave after it
 
-**State:** open
+**State:** [fixed since](r4-slow-to-get-leave.md)
 
 **Found by** a model working on [runs](../runs.md).
 
@@ -11,5 +11,3 @@
 **Fix.** None was built. A retry at the first sweep would have them all call at once, since no host knows how many others wait. The leader does know, and could prompt a few at a time over the path with no relay.
 
 Two smaller ways were weighed on paper. A shorter pause for all would bring 400,000 waiting hosts to 40,000 calls a second or more, just as the queriers recover. A retry after a check-in that succeeds gains nothing, since check-ins back off too. So any fix needs a new datagram.
-
-**Expected failure.** `a_host_of_a_large_fleet_asks_for_leave_soon_after_an_outage` in `crates/api/src/notice.rs`. It checks only the pause.
