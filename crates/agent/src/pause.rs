@@ -47,7 +47,10 @@ mod tests {
     fn a_host_of_a_large_fleet_asks_for_leave_once_a_sweep_says_that_few_others_wait() {
         let (pause, (ended, has_ended)) = (Arc::new(Pause::default()), mpsc::channel());
         let own = pause.clone();
-        thread::spawn(move || ended.send(own.take(HOUR)));
+        thread::spawn(move || {
+            own.take(HOUR);
+            ended.send(())
+        });
         assert!(has_ended.recv_timeout(Duration::from_millis(1500)).is_err(), "no sweep has come");
         pause.follow(Some(50));
         assert!(has_ended.recv_timeout(Duration::from_secs(90)).is_ok());
