@@ -304,6 +304,8 @@ class ClientTest(LabTest):
         self.assertRaisesRegex(Refused, "nonsense", self.client.publish_list, "c2", "addresses", ["nonsense"])
         self.assertRaises(TypeError, self.client.publish_list, "c2", "text", "one entry")
         self.assertEqual((self.client.lists(), set(self.client.list_entries("c2"))), ([published], set(found.entries)))
+        (blocked,) = self.client.read_feed("Your IP 192.0.2.9 has been blocked. Please contact support.").lists
+        self.assertRaisesRegex(Refused, "server's message", self.client.publish_list, "c2", "addresses", blocked.entries)
         rows = self.hunt("n < 10 && '203.0.113.' + string(n) in lists.c2").rows()
         self.assertEqual(verify_rows(rows, self.client.fleet()).signed, ("h0007",))
         self.client.withdraw_list("c2")

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 #[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct StoreImport {
     /// A heading and a line for each store. The columns are `store` and `subnets`, and if you wish
     /// `region` and `hosts`, the number of hosts to expect. Spaces separate a store's subnets.

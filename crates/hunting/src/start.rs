@@ -59,7 +59,7 @@ pub async fn start(
     let (webhook, patience) = (webhook(token, &new)?, patience(&new)?);
     ledger.sync(ledger_deadline()).await?;
     if let Some(earlier) = Definition::named(ledger, name)? {
-        return if_same(earlier, &new);
+        return if_repeated(ledger, earlier, &new);
     }
     let (terms, mut warnings) = terms(ledger, token, &new).await?;
     let status = ledger.saving_status();
@@ -133,7 +133,7 @@ pub async fn start(
     let raced = || {
         Refusal::unavailable("its lists have changed, or another hunt took its place: try again")
     };
-    if_same(saved.ok_or_else(raced)?, &new)
+    if_repeated(ledger, saved.ok_or_else(raced)?, &new)
 }
 
 /// The hosts in force that their labels do not rule out.
@@ -260,7 +260,8 @@ fn webhook(token: &Token, new: &NewHunt) -> Result<Option<Webhook>, Refusal> {
     Ok(Some(Webhook { url, format, secret, headers }))
 }
 
-fn if_same(earlier: Definition, new: &NewHunt) -> Result<Started, Refusal> {
+/// A closed hunt is no reply to a later wish to ask the hosts, since its no's may be long out of date.
+fn if_repeated(ledger: &Ledger, earlier: Definition, new: &NewHunt) -> Result<Started, Refusal> {
     let Definition { name, terms, for_s, wait_for, webhook, .. } = &earlier;
     let is_same = (&terms.expression, &terms.select, terms.since_s, *for_s, *wait_for)
         == (&new.expression, &new.select, new.since_s, new.for_s, new.wait_for)
@@ -268,9 +269,17 @@ fn if_same(earlier: Definition, new: &NewHunt) -> Result<Started, Refusal> {
         && webhook.as_ref().map(|it| (&it.url, it.format as u8, &it.headers))
             == new.webhook.as_ref().map(|url| (url, new.format as u8, &new.headers))
         && new.secret.iter().zip(webhook).all(|(secret, it)| *secret == it.secret);
-    let reason =
-        format!("another hunt is named `{name}`, and a hunt cannot change: choose a new name");
-    if is_same { Ok(Started::Earlier(earlier.into())) } else { Err(Refusal::conflict(reason)) }
+    let age = Duration::from_secs(now_s(ledger).abs_diff(terms.started_s));
+    let state = match is_same {
+        true if earlier.closed.is_none() || once::may_repeat_one_of(age) => {
+            return Ok(Started::Earlier(earlier.into()));
+        }
+        true => "has closed",
+        false => "cannot change",
+    };
+    Err(Refusal::conflict(format!(
+        "a hunt is already named {name}, and {state}: choose a new name"
+    )))
 }
 
 fn take_place(

@@ -326,3 +326,35 @@ proptest! {
         prop_assert!(has_all || said.starts_with("refused"), "{said}");
     }
 }
+
+#[test]
+fn a_version_or_a_sign_in_a_further_column_is_not_dropped_unsaid() {
+    for (heading, cell) in [
+        ("Up to", "4.17.20"),
+        ("Last affected", "v4.17.20"),
+        ("Also affected", "4.17.15"),
+        ("Latest malicious version", "4.17.15"),
+        ("The last one that has the flaw", "<=4.17"),
+        ("Operator", "<"),
+        ("Comparison", "lte"),
+        ("Notes", "and all earlier versions"),
+    ] {
+        for file in [
+            format!("Package,Version,{heading}\na,4.0.0,{cell}"),
+            format!(r#"[{{"package": "a", "version": "4.0.0", "{heading}": "{cell}"}}]"#),
+        ] {
+            let said = read(&file);
+            assert!(said.starts_with("refused") && said.contains(cell), "{file}: {said}");
+        }
+    }
+    for (heading, cell) in [
+        ("CVSS", "9.8"),
+        ("Weekly downloads", "2.6M"),
+        ("Latest version", "4.17.21"),
+        ("Upgrade to", "4.17.21"),
+        ("C2 IP", "192.0.2.7"),
+        ("Notes", "Removed before it spread"),
+    ] {
+        assert_eq!(read(&format!("Package,Version,{heading}\na,4.0.0,{cell}")), "* a =4.0.0");
+    }
+}

@@ -3,8 +3,10 @@
 import { sleep } from "./dom.js";
 import { readEvents } from "./events.js";
 
-/** A querier promises to reply within 5 s, and a large reply then takes time to arrive. */
+/** A querier promises to reply within 5 s. A large reply may take longer, if it never pauses for this long. */
 const REPLY_WITHIN_MS = 10_000;
+/** A browser does not tell how far a request has got, so each is given the time for 1 Mbit/s. */
+const UPLOAD_BYTES_PER_MS = 125;
 /** While waiting for a reply, probe the querier this often to check that it has not frozen. */
 const CONFIRM_EVERY_MS = 2000;
 const PROBE_EVERY_MS = 1000;
@@ -146,11 +148,19 @@ export async function liveLink(page) {
 }
 
 /** One request to one querier. Gives null if there is no reply. */
-export async function exchange(origin, method, path, { body, headers, signal, onProgress }) {
+export async function exchange(origin, method, path, options) {
+  const { body, headers, signal, onProgress, onSilent } = options;
+  const sent = body && JSON.stringify(body);
+  let silence;
+  const awaitMore = (extraMs = 0) => {
+    clearTimeout(silence);
+    silence = onSilent && setTimeout(onSilent, REPLY_WITHIN_MS + extraMs);
+  };
+  awaitMore((sent?.length ?? 0) / UPLOAD_BYTES_PER_MS);
   try {
     const response = await fetch(origin + path, {
       method,
-      body: body && JSON.stringify(body),
+      body: sent,
       headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/json", ...headers },
       signal,
     });
@@ -158,9 +168,15 @@ export async function exchange(origin, method, path, { body, headers, signal, on
       return await readEvents(response.body, onProgress);
     }
     const isOutOfDate = response.headers.has("tallyproof-out-of-date");
-    return { ok: response.ok, code: response.status, text: await response.text(), isOutOfDate };
+    const pieces = [];
+    const reader = response.body?.getReader();
+    for (let piece; (piece = (await reader?.read())?.value); awaitMore()) pieces.push(piece);
+    const text = await new Blob(pieces).text();
+    return { ok: response.ok, code: response.status, text, isOutOfDate };
   } catch {
     return null;
+  } finally {
+    clearTimeout(silence);
   }
 }
 
@@ -232,8 +248,8 @@ async function send(method, path, { body, headers } = {}) {
   for (const origin of origins) {
     const wait = new AbortController();
     if (origin !== origins.at(-1)) abortIfFrozen(origin, wait);
-    setTimeout(() => wait.abort(), REPLY_WITHIN_MS);
-    const reply = await exchange(origin, method, path, { body, headers, signal: wait.signal });
+    const options = { body, headers, signal: wait.signal, onSilent: () => wait.abort() };
+    const reply = await exchange(origin, method, path, options);
     wait.abort();
     if (reply?.isOutOfDate && reply.code < 500) old = old?.ok ? old : reply;
     else if (reply?.ok) {

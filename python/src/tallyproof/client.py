@@ -11,7 +11,7 @@ from .config import PathLike, discover
 from .errors import Refused
 from .failover import Asking, Line
 from .hunt import Hunt
-from .lists import MOST_ENTRIES, AllLists, Feed, ListKind, PublishedList
+from .lists import LONGEST_MESSAGE, MOST_ENTRIES, AllLists, Feed, FeedList, ListKind, PublishedList, ShortFeedEntries
 from .results import Json, Listing
 from .transport import Transport, Watcher, route
 
@@ -101,7 +101,9 @@ class Client:
         secret: str | None = None,
         headers: Mapping[str, str] | None = None,
     ) -> Hunt:
-        """Returns at once, and the same call again changes nothing. The last three arguments are the webhook's.
+        """Returns at once. The same call again changes nothing, and is refused once the hunt has closed.
+
+        The last three arguments are the webhook's.
 
         A returning host's no counts once it has run for `settle`. `until_no` asks each match again until it says no.
         """
@@ -146,9 +148,14 @@ class Client:
         description: str | None = None,
         owner: str | None = None,
     ) -> PublishedList:
-        """Replaces the list whole, unless it has these entries already. One bad entry refuses them all."""
+        """Replaces the list whole, unless it has these entries already. One bad entry refuses them all.
+
+        So does a feed that reads like a server's message, and has none of the entries that it would replace.
+        """
         if isinstance(entries, str):
             raise TypeError("give the entries as a list of strings, or the text to `read_feed`")
+        if isinstance(entries, ShortFeedEntries):
+            self._transport.request("POST", route("feeds", "lists"), entries.request | {"name": name, "kind": kind})
         body = {"kind": kind, "entries": list(entries), "description": description, "owner": owner}
         return self._transport.change("PUT", route("lists", name), body).read(PublishedList)
 
@@ -156,8 +163,11 @@ class Client:
         self, text: str, *, kind: ListKind | None = None, column: str | None = None, skip_damaged: bool = False
     ) -> Feed:
         """Takes the entries out of text, CSV, STIX 2 or MISP, as `tallyproof list publish --dry-run` does."""
-        body = {"text": text, "kind": kind, "column": column, "skip_damaged": skip_damaged}
-        return self._transport.request("POST", route("feeds", "lists"), body).read(Feed)
+        body = {"text": text, "kind": kind, "column": column or "", "skip_damaged": skip_damaged}
+        feed = self._transport.request("POST", route("feeds", "lists"), body).read(Feed)
+        if len(text) > LONGEST_MESSAGE:
+            return feed
+        return Feed([FeedList(it.kind, ShortFeedEntries(it.entries, body)) for it in feed.lists], feed.remarks)
 
     def lists(self) -> Listing[PublishedList]:
         reply = self._transport.get(route("lists"))

@@ -1,13 +1,17 @@
 """Published lists, which questions read as `VALUE in lists.NAME`."""
 
+from collections.abc import Iterable
 from datetime import datetime
 from typing import Literal
 
 import msgspec
 
+from .results import Json
+
 ListKind = Literal["addresses", "domains", "hashes", "text", "packages"]
 
 MOST_ENTRIES = 200_000
+LONGEST_MESSAGE = 8 << 10
 
 
 class PublishedList(msgspec.Struct, frozen=True):
@@ -28,6 +32,14 @@ class PublishedList(msgspec.Struct, frozen=True):
 
 class AllLists(msgspec.Struct):
     lists: list[PublishedList]
+
+
+class ShortFeedEntries(list[str]):
+    """Entries from a text that is short enough to be a server's message, with the request that read it."""
+
+    def __init__(self, entries: Iterable[str], request: Json) -> None:
+        super().__init__(entries)
+        self.request = request
 
 
 class FeedList(msgspec.Struct, frozen=True):

@@ -44,11 +44,6 @@ use crate::signed_request::{ENCRYPTED, RequestHead, RequestSignature, SIGNATURE_
 const GIVE_UP_AFTER: Duration = Duration::from_millis(4850);
 /// Twice what a querier promises, so that a late reply is seen as late and not as lost.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
-/// The registry of a large fleet is hundreds of megabytes, as is an export, and a relay view tens.
-/// Other requests get the shorter timeout, since a querier that loses power in mid-reply never
-/// closes the connection.
-const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(300);
-const DOWNLOADS: [&str; 3] = ["/v1/fleet", "/v1/chart", "/v1/content/"];
 const CHALLENGE: &str = "/v1/challenge";
 const QUERIES: &str = "/v1/queries";
 const IDEMPOTENCY_KEY: &str = "idempotency-key";
@@ -391,9 +386,6 @@ impl Client {
             request = request.header(name, value);
         }
         let request = request.body(body).with_context(|| format!("cannot request {url}{path}"))?;
-        let is_download = DOWNLOADS.iter().any(|download| path.starts_with(download))
-            || (path.starts_with(QUERIES)
-                && (path.contains("/export?") || path.contains("/hosts?")));
         let exchange = |max_idle_age| {
             let request = self
                 .http
@@ -403,7 +395,10 @@ impl Client {
                     timeout + crate::lists::upload_time(request.method().as_str(), path),
                 ))
                 .timeout_recv_response(Some(timeout))
-                .timeout_recv_body(Some(if is_download { DOWNLOAD_TIMEOUT } else { timeout }))
+                // Other replies may be hundreds of megabytes, and take as long as their link needs.
+                .timeout_recv_body((path == QUERIES).then_some(timeout))
+                // A querier that loses power in mid-reply never closes the connection.
+                .timeout_per_read(Some(timeout.max(REPLY_TIMEOUT)))
                 .build();
             let mut response = self.http.run(request)?;
             let has_events = response.body().mime_type() == Some(events::MEDIA_TYPE);

@@ -87,7 +87,7 @@ function listView({ monitors }) {
       h("td", h("div.row", stateBadges(monitor))),
       h("td.figure", h("strong", monitor.figure)),
       h("td.figure.quiet", { "data-label": "Fires above" }, number(monitor.above)),
-      h("td.wide", h("code", monitor.where)),
+      h("td.wide", h("code", monitor.asks ?? monitor.where)),
       h("td.quiet", { "data-label": "Every" }, period(monitor.every_s)),
       h("td.quiet", { "data-label": "Checked" }, monitor.last_check && when(monitor.last_check.at)),
       h("td.quiet", { "data-label": "Owner:" }, monitor.owner),
@@ -142,7 +142,8 @@ function actionsFor(name) {
 }
 
 function detailView(monitor, { checks, events }, actions) {
-  const { name, owner, where, above, webhook, webhook_error, last_check, firing_since } = monitor;
+  const { name, owner, above, webhook, webhook_error, last_check, firing_since } = monitor;
+  const where = monitor.asks ?? monitor.where;
   const isAdmin = session.user.role === "admin";
   const isOwner = mayAsk() && owner.toLowerCase() === session.user.name.toLowerCase();
   const [mayChange, mayExcuse] = [isAdmin || (isOwner && !webhook), isAdmin || isOwner];

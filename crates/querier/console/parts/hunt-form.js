@@ -52,7 +52,7 @@ export function huntForm({ create, where, select, since_s }) {
     submit.ariaBusy = "true";
     const name = fields.name?.trim() ?? `stack-${stamp()}`;
     try {
-      // The API takes the same terms under the same name for a repeat, however late.
+      // The API takes the same terms under the same name for a repeat, while that hunt is open.
       if (!isStack && (await get(huntPath(name)).then(Boolean, falseIfMissing))) {
         throw new Error(`a hunt is already named ${name}: choose a new name`);
       }

@@ -24,7 +24,7 @@ const MAX_LISTED = 2000;
 /**
  * @typedef {Summary & {
  *   headline: string, warnings: string[], failures: Cause[], without_value: Cause[],
- *   partial: number, cleared: number, ever_matched: number,
+ *   asks?: string, partial: number, cleared: number, ever_matched: number,
  *   pending_why: {why: string, words: string, count: number}[],
  *   progress: import("./hunt-chart.js").Moment[],
  * }} Hunt
@@ -91,7 +91,8 @@ export function huntView(name, left) {
  * @returns {HTMLElement}
  */
 function summaryView(hunt, onStopped) {
-  const { name, where, select, since_s, closed } = hunt;
+  const { name, select, since_s, closed } = hunt;
+  const where = hunt.asks ?? hunt.where;
   /** @type {(format: string, title: string) => HTMLElement} */
   const exporter = (format, title) =>
     button("", title, async () =>

@@ -11,7 +11,7 @@ mod repeats;
 mod results;
 
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use tallyproof_api::changes::{Changing, Repeat, subject};
@@ -323,6 +323,12 @@ pub fn is_saved() -> bool {
 /// Whether the present request has an ID, which says when its caller began.
 pub fn has_id() -> bool {
     present().is_some_and(|it| it.id.is_some())
+}
+
+/// Whether the present request may repeat one that was made `age` ago. With an ID, a repeat gets the
+/// first result before any handler runs.
+pub fn may_repeat_one_of(age: Duration) -> bool {
+    !has_id() && age < Duration::from_millis(repeats::REPEATED_WITHIN_MS)
 }
 
 /// Has later attempts go by `thing`, since another may have taken its name by then.

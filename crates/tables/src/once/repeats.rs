@@ -9,7 +9,7 @@ use tallyproof_serving::refusal::Refusal;
 use crate::catalog::SUBJECTS;
 
 /// Longer than clients go on repeating a request. After that, it is taken to be meant anew.
-const REPEATED_WITHIN_MS: u64 = 120_000;
+pub const REPEATED_WITHIN_MS: u64 = 120_000;
 const MAX_IN_A_ROW: usize = 32;
 
 type Digest = [u8; 8];

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use tallyproof_api::client::Client;
-use tallyproof_api::lists::{NamedList, NewFamily, NewList};
+use tallyproof_api::lists::{NamedList, NewFamily, NewList, Publication};
 use tallyproof_daemon::cli::Connection;
 use tallyproof_indicators::feed::{Claims, FeedLists, origin_named};
 use tallyproof_question::list::{ListKind, Origin};
@@ -71,10 +71,11 @@ impl Advisory {
             return Ok(lists::code_if_whole(is_whole));
         }
         let (client, name) = (self.connection.client()?, check.name());
-        if let Err(error) = check.publish(&client, &name, entries) {
-            return ask::refuse(&error, check.asking.json);
-        }
-        let code = check.asking.check(&client, &name, None)?;
+        let published = match check.publish(&client, &name, entries) {
+            Ok(published) => published,
+            Err(error) => return ask::refuse(&error, check.asking.json),
+        };
+        let code = check.asking.check(&client, &name, None, &published)?;
         Ok(if code == ExitCode::SUCCESS { lists::code_if_whole(is_whole) } else { code })
     }
 }
@@ -107,7 +108,12 @@ impl Check {
         })
     }
 
-    fn publish(&self, client: &Client, name: &str, entries: Vec<String>) -> Result<()> {
+    fn publish(
+        &self,
+        client: &Client,
+        name: &str,
+        entries: Vec<String>,
+    ) -> Result<Vec<Publication>> {
         let files = self.files.iter().filter_map(|it| it.file_name()?.to_str());
         let mut description = format!("From {}", Vec::from_iter(files).join(", "));
         description.truncate(description.floor_char_boundary(MAX_DESCRIPTION_BYTES));
@@ -117,9 +123,8 @@ impl Check {
         let kept = earlier.iter().find(|it| it.list.kind == kind).map(|it| it.list.name.clone());
         let own = kept.unwrap_or_else(|| lists::new_name(name, kind, earlier.is_empty()));
         let new = NewFamily { lists: vec![NamedList { name: own, list }], adopt: false };
-        lists::publish(client, name, &new)?
-            .iter()
-            .for_each(|it| eprintln!("{}", lists::published(it)));
-        Ok(())
+        let published = lists::publish(client, name, &new)?;
+        published.iter().for_each(|it| eprintln!("{}", lists::published(it)));
+        Ok(published)
     }
 }

@@ -137,7 +137,7 @@ impl List {
         let client = || self.connection.client();
         match self.action {
             Action::Check(Check { name, since, asking }) => {
-                return asking.check(&client()?, &name, Some(since));
+                return asking.check(&client()?, &name, Some(since), &[]);
             }
             Action::Publish(publish) if publish.dry_run => {
                 return publish.print(publish.read(&[])?);
@@ -246,7 +246,14 @@ impl Publish {
 
 impl Asking {
     /// Asks which hosts have an entry of the lists of this name. `since` is for those of indicators.
-    pub fn check(&self, client: &Client, name: &str, since: Option<u32>) -> Result<ExitCode> {
+    /// An answer counts only if it is about the entries that the caller has just `published`.
+    pub fn check(
+        &self,
+        client: &Client,
+        name: &str,
+        since: Option<u32>,
+        published: &[Publication],
+    ) -> Result<ExitCode> {
         let ask = || {
             // A check changes nothing, and one list too few would hide a match. So it goes by names alone.
             let is_meant = |it: &PublishedList| {
@@ -255,7 +262,7 @@ impl Asking {
             };
             let lists = or_refusal(client, name, in_force(client, is_meant)?)?;
             let expression = question(&lists)?;
-            Ok((self.ask(client, &expression, since)?, expression))
+            Ok((self.ask(client, (&expression, published), since)?, expression))
         };
         let (reply, expression) = match ask() {
             Ok(all) => all,
@@ -275,7 +282,12 @@ impl Asking {
     }
 
     /// Asks until the lists, and any scans for libraries, have got as far as they are going to.
-    fn ask(&self, client: &Client, expression: &str, since: Option<u32>) -> Result<Reply> {
+    fn ask(
+        &self,
+        client: &Client,
+        (expression, published): (&str, &[Publication]),
+        since: Option<u32>,
+    ) -> Result<Reply> {
         eprintln!("Asking: {}", harmless(expression));
         let question = Question::compile(expression)?;
         let options = AskOptions {
@@ -289,9 +301,15 @@ impl Asking {
             let reply = with_progress("Asking the fleet", || {
                 client.for_one_question().ask_with(expression, &options)
             })?;
-            let Ok(Answer { lacking_count, failed_count, status, .. }) = reply.json() else {
+            let Ok(Answer { lacking_count, failed_count, status, lists, .. }) = reply.json() else {
                 return Ok(reply);
             };
+            for PublishedList { name, digest, .. } in published.iter().map(|it| &it.list.list) {
+                ensure!(
+                    lists.iter().any(|it| it.digest == *digest),
+                    "somebody has replaced the list {name} meanwhile: check again with a --name of your own"
+                );
+            }
             let has_lists =
                 lacking_count == 0 || status == Status::Verified && lacking_count >= lacked;
             let has_settled = has_lists && !(may_be_scanning && failed_count > lacking_count);

@@ -3,7 +3,9 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
+import { writeFileSync } from "node:fs";
 import { createServer } from "node:http";
+import { join } from "node:path";
 import { text } from "node:stream/consumers";
 import { after, before, test } from "node:test";
 import { Webhook } from "standardwebhooks";
@@ -175,3 +177,19 @@ async function signedIn(t, token, path) {
   await page.keyboard.press("Enter");
   return page;
 }
+
+test("a monitor whose advisory has gained a list is asked again in its wider words", async (t) => {
+  const publish = (...entries) => {
+    const file = join(lab.dir, "grown.txt");
+    writeFileSync(file, entries.join("\n"));
+    return lab.tallyproof("list", "publish", "grown", "--from", file, "--kind", "packages");
+  };
+  await publish("debian:12 openssl <0");
+  const { where } = JSON.parse((await lab.tallyproof("list", "show", "grown", "--json")).stdout);
+  await lab.tallyproof("monitor", "set", "grown", where);
+  await publish("debian:12 openssl <0", "npm evil-pad =1.0.0");
+  const page = await signedIn(t, lab.token, "monitors?name=grown");
+  await page.locator("article code", { hasText: "libraries" }).waitFor();
+  await page.getByRole("link", { name: "Ask it now" }).click();
+  assert.match(await page.getByLabel("How many hosts match").inputValue(), /libraries/);
+});

@@ -270,6 +270,23 @@ test("a doubt about what a page read only once ends when a querier confirms it",
   await page.locator("#freshness:empty").waitFor({ state: "attached" });
 });
 
+test("a list that takes long to go up a slow link is published", async (t) => {
+  const page = await open(t, "lists");
+  await page.getByText("Publish a list").click();
+  const entries = Array.from({ length: 40_000 }, (_, n) => `a${n}`.padEnd(8, "f").repeat(8));
+  const buffer = Buffer.from(entries.join("\n"));
+  await page.getByLabel("Name").fill("slow");
+  await page
+    .locator("[type=file]")
+    .setInputFiles({ name: "a.txt", mimeType: "text/plain", buffer });
+  await page.route("**/v1/feeds/lists", async (route) => {
+    await page.waitForTimeout(10_500);
+    await route.continue();
+  });
+  await press(page, "Publish");
+  await page.getByRole("region", { name: "slow" }).waitFor({ timeout: 60_000 });
+});
+
 test("the download of an unsaved answer says how many matches it lacks", async (t) => {
   const page = await open(t, "ask?where=true");
   await lab.fault("kill", "q3", "q4", "q5");

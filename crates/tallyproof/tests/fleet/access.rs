@@ -295,3 +295,21 @@ fn a_revoked_token_reads_no_new_answer_through_a_querier_that_resumes() {
         assert!(!matches!(status, Ok(200)), "{at}");
     }
 }
+
+#[test]
+fn a_misspelt_field_is_refused_and_not_left_out() {
+    let rig = Rig::start(3, 0, 0);
+    for (path, body, field) in [
+        ("/v1/tokens", json!({"name": "one", "role": "agent", "max_uses": 1}), "max_uses"),
+        ("/v1/tokens/admin/rotate", json!({"expires_in": 1}), "expires_in"),
+        ("/v1/expiries", json!({"unseen_for_s": 86_400, "dryrun": true}), "dryrun"),
+        ("/v1/queries", json!({"where": "true", "since": 604_800}), "since"),
+    ] {
+        let reply = rig.client.post(path, &body).unwrap();
+        let said = String::from_utf8(reply.body).unwrap();
+        assert!(
+            reply.status == 400 && said.contains(&format!("field `{field}`")),
+            "{path}: {said}"
+        );
+    }
+}

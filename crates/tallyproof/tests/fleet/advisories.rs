@@ -1,8 +1,10 @@
 //! From an advisory's file to the real agents that have its libraries, until none has.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tallyproof_agent::AgentConfig;
 
@@ -75,4 +77,28 @@ fn a_check_that_leaves_out_a_part_of_its_advisory_does_not_exit_as_a_clean_no() 
     eventually("the whole advisory is checked", || code("npm", None) == Some(0));
     eventually("a withdrawn record is no gap", || code("NuGet", Some("2030-01-01")) == Some(0));
     assert_eq!(code("NuGet", None), Some(4));
+}
+
+#[test]
+fn a_check_does_not_answer_about_a_file_that_has_taken_its_lists_name_meanwhile() {
+    let rig = Rig::start(3, 1, 1);
+    install(&rig, "h0", "1.1.5");
+    let check = |name: &str| {
+        fs::write(rig.path(name), format!("{name}@1.1.5\n")).unwrap();
+        rig.command(&["advisory", "check", name, "--ecosystem", "npm", "--name", "shared"])
+    };
+    eventually("the other file is denied", || check("right-pad").status().unwrap().success());
+    let mut first = check("left-pad");
+    let mut first = first.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut said = BufReader::new(first.stderr.take().unwrap()).lines().map(Result::unwrap);
+    said.find(|it| it.starts_with("published")).unwrap();
+    kill_process(Pid::from_child(&first), Signal::STOP).unwrap();
+    eventually("it is denied again", || check("right-pad").status().unwrap().success());
+    kill_process(Pid::from_child(&first), Signal::CONT).unwrap();
+
+    let is_told = String::from_iter(said).contains("has replaced the list shared");
+    let done = first.wait_with_output().unwrap();
+    let shown = String::from_utf8(done.stdout).unwrap();
+    assert!(!shown.contains("No host matches"), "{shown}");
+    assert!(!is_told || !done.status.success());
 }

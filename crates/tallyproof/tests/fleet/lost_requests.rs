@@ -117,3 +117,27 @@ fn revoking_a_host_spares_the_machine_that_takes_its_name_while_the_command_wait
     assert_eq!(revocations(&rig), 1);
     rig.await_hosts(0, 1);
 }
+
+#[test]
+fn a_reply_that_keeps_coming_may_take_as_long_as_its_link_needs() {
+    let rig = Rig::start(3, 0, 0);
+    let hashes = String::from_iter(
+        (0..5000).map(|n| format!("{}\n", blake3::hash(&[n as u8, (n >> 8) as u8]))),
+    );
+    fs::write(rig.path("big.txt"), hashes).unwrap();
+    rig.run(&["list", "publish", "big", "--from", "big.txt"]);
+    let (command, mut caller, mut querier) = intercept(&rig, &["list", "show", "big", "--entries"]);
+    forward(&caller, &querier);
+    let shown = thread::spawn(|| printed(command));
+    let (mut bytes, mut carried) = ([0; 4096], 0);
+    // At least 13 s in all. A command that gave up would turn to another querier, and close this.
+    while carried < 5000 * 66 {
+        let read = querier.read(&mut bytes).unwrap();
+        assert!(read > 0, "the querier closed after {carried} bytes");
+        caller.write_all(&bytes[..read]).expect("the command waits");
+        carried += read;
+        thread::sleep(std::time::Duration::from_micros(40 * read as u64));
+    }
+    forward(&querier, &caller);
+    assert_eq!(shown.join().unwrap().lines().count(), 5000);
+}

@@ -16,6 +16,17 @@ static PLAIN_WORDS: LazyLock<Regex> = LazyLock::new(|| {
     )
 });
 
+/// What such a heading is over may look like a version, but is not one that is affected.
+static OF_SOMETHING_ELSE: LazyLock<Regex> = LazyLock::new(|| {
+    regex(
+        "cvss|epss|score|severity|risk|rating|rank|size|download|percent|%|publish|upgrade|\
+          recommend|remedia|solution|mitigat|address|(?:^|[^a-z])(?:ips?|c2)(?:$|[^a-z])",
+    )
+});
+static OF_HARM: LazyLock<Regex> = LazyLock::new(|| {
+    regex(r"(?:^|[^n])affected|impacted|vulnerable|malicious|compromised|infected|unsafe|bad")
+});
+
 #[derive(Clone, Copy, PartialEq)]
 pub enum Column {
     Name,
@@ -34,6 +45,9 @@ pub enum Column {
     Ecosystem,
     Release,
     Unnamed,
+    /// Its heading does not say whether a version under it is affected.
+    Unknown,
+    /// No version under it is.
     Other,
 }
 
@@ -44,14 +58,14 @@ impl Column {
         let word = heading.trim_matches(|it: char| !it.is_alphabetic());
         if heading.trim().is_empty() {
             Self::Unnamed
-        } else if heading.split_whitespace().count() > 4
-            || has(&["unaffected", "not ", "date", "time", "count"])
-        {
+        } else if has(&["unaffected", "not ", "date", "time", "count"]) {
             Self::Other
+        } else if heading.split_whitespace().count() > 4 {
+            Self::aside(&heading)
         } else if has(&["fixed", "patched", "fix "]) && !has(&["unfixed", "unpatched"]) {
             Self::Fixed
         } else if has(&["safe", "latest", "clean", "good"]) {
-            Self::Other
+            if OF_HARM.is_match(&heading) { Self::Unknown } else { Self::Other }
         } else if ["introduced", "introduced in", "introduced version"].contains(&word) {
             Self::Introduced
         } else if has(&["version", "range"]) || ["affected", "vulnerable"].contains(&word) {
@@ -73,8 +87,13 @@ impl Column {
         } else if ["indicator", "ioc", "value"].iter().any(|it| word.ends_with(it)) {
             Self::Indicator
         } else {
-            Self::Other
+            Self::aside(&heading)
         }
+    }
+
+    fn aside(heading: &str) -> Self {
+        let is_other = OF_SOMETHING_ELSE.is_match(heading) && !OF_HARM.is_match(heading);
+        if is_other { Self::Other } else { Self::Unknown }
     }
 
     /// `None` unless these are the headings of a table that can have packages.

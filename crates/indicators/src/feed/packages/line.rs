@@ -104,6 +104,14 @@ impl Line {
             !all(Column::Unnamed).into_iter().any(versions::are_in),
             "it has a version under no heading"
         );
+        let may_widen = |it: &&str| versions::are_in(it) || versions::is_a_sign(it);
+        if let Some(cell) = all(Column::Unknown).into_iter().find(may_widen) {
+            bail!(
+                "{:?} may say which versions are affected: put them all in one cell, such as \
+                 `>=2.0 <=2.14.1`, or delete that column",
+                start_of(cell)
+            );
+        }
         let mut line = match names.iter().find(|it| it.starts_with("pkg:")).or(names.first()) {
             Some(name) if name.starts_with("pkg:") => Self::of_purl(name)?,
             Some(name) if is_of_indicators => Self::alone(name)?,
@@ -142,7 +150,8 @@ impl Line {
             ),
             [1, 0, 0] => {
                 let is_clean = |it: &&str| NOT_AFFECTED.contains(&&*it.to_lowercase());
-                if let Some(status) = all(Column::Other).into_iter().find(is_clean) {
+                let mut notes = [Column::Unknown, Column::Other].into_iter().flat_map(all);
+                if let Some(status) = notes.find(is_clean) {
                     bail!("it says {status:?}, so its version may not be one that is affected");
                 }
                 all(Column::Versions).join(", ")

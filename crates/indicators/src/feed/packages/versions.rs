@@ -76,6 +76,19 @@ pub fn are_in(cell: &str) -> bool {
     START.is_match(cell)
 }
 
+/// Whether a text makes a range of a version that stands in another cell.
+pub fn is_a_sign(cell: &str) -> bool {
+    static SIGN: LazyLock<Regex> = LazyLock::new(|| {
+        let side = "before|after|prior|earlier|later|older|newer|below|above|lower|higher|up to";
+        let than = "(?:less|greater) ?than[ a-z]*|[lg](?:te?|e)";
+        regex(&format!(
+            "(?i)^(?:[<>≤≥^~][= ]*|=[<>]|{than}|\
+             (?:(?:and|or|all|any|versions?) )*(?:{side})(?: (?:to|than|and|including|versions?))*)$"
+        ))
+    });
+    SIGN.is_match(cell)
+}
+
 /// The cell of the versions that one fix mends. Several fixes do not say where each one's branch begins.
 pub fn before_fix(cell: &str) -> Result<String> {
     let fix = cell.trim_start_matches(['>', '=', '≥', ' ']).trim_end_matches('+');

@@ -22,6 +22,7 @@ use super::made::{Choice, Departure};
 use crate::http::refused::Refused;
 
 #[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct NewToken {
     #[schema(example = "ann")]
     name: String,
@@ -37,6 +38,7 @@ pub struct NewToken {
 }
 
 #[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct TokenRotation {
     /// How long the old secret still works. A token that rotates itself gets 300 s at least.
     #[serde(default)]

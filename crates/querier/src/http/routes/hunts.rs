@@ -166,8 +166,8 @@ pub async fn list(
 /// Start a hunt
 ///
 /// Each host that is in its scope now answers: at once if it is running, or else when it
-/// returns. The same request again changes nothing, and another under that name gets 409, as does
-/// one beyond 256 open hunts. Needs the analyst role, or the admin role for a webhook, and the right
+/// returns. While it is open, the same request again changes nothing. Any other use of its name gets
+/// 409, as does a hunt beyond 256 open ones. Needs the analyst role, or the admin role for a webhook, and the right
 /// to any sensitive fact that it reads. It is in the audit log.
 #[utoipa::path(put, path = "/v1/hunts/{name}", tag = "hunts", operation_id = "start_hunt",
     params(("name" = String, Path)), request_body = NewHunt,

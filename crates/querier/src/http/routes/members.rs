@@ -63,6 +63,7 @@ pub struct Host {
 }
 
 #[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct Expiry {
     /// Seconds without a receipt or a check-in. It must be at least three times the fleet's check-in period.
     #[schema(maximum = 4294967295u32)]

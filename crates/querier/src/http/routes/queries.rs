@@ -43,6 +43,7 @@ const LEAST_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_WORDS: usize = 128;
 
 #[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct Ask {
     /// A CEL expression over one host's facts and labels.
     #[serde(rename = "where")]

@@ -22,6 +22,7 @@ use crate::http::refused::Refused;
 const MAX_QUESTIONS: usize = 1000;
 
 #[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct Wording {
     #[serde(rename = "where")]
     #[schema(example = r#""CVE-2026-31337" in signatures"#)]

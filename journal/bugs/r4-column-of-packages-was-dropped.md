@@ -1,0 +1,15 @@
+# A further column of a table of packages was dropped unsaid
+
+**State:** fixed
+
+**Found by** a model testing the clients.
+
+**How it showed.** With the columns `Package,Affected version,Up to`, `advisory check` looked for the first version alone, and said that no host matches. So it did with a column `Operator` of `<`.
+
+**Cause.** Any heading that was not understood was taken for one over notes.
+
+**Fix.** A cell under such a heading refuses its row if it starts with a version, or is a sign or words such as "and earlier". Headings that plainly mean something else, such as `CVSS` and `Upgrade to`, are exempt. Reading the two columns as one range was rejected, since `Up to` does not say whether its own version is affected.
+
+**Test.** `a_version_or_a_sign_in_a_further_column_is_not_dropped_unsaid`.
+
+**Cost.** A column of decimals under an unusual heading must be deleted first. A version in the middle of a note is still not read.
