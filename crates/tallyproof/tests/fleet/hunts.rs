@@ -607,7 +607,7 @@ fn a_hunt_finds_a_whole_list_keeps_a_number_in_csv_and_hides_a_fact_however_its_
 #[test]
 fn starting_a_closed_hunt_again_is_refused_and_does_not_give_its_old_results() {
     let rig = Rig::start(3, 1, 1);
-    let start = || rig.command(&["hunt", "start", "daily", "false", "--settle", "1s"]).output();
+    let start = || rig.command(&["hunt", "start", "daily", QUESTION, "--settle", "1s"]).output();
     assert!(start().unwrap().status.success());
     await_field(&rig, "daily", "state", "closed");
     let again = start().unwrap();
