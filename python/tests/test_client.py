@@ -368,6 +368,22 @@ class ClientTest(LabTest):
             with Client() as client:
                 self.assertEqual(until(lambda call=call: call(client), lambda _: True), expected)
 
+    def test_a_change_whose_request_for_an_id_is_held_up_gives_way_to_a_later_one(self):
+        with Client() as held:
+            get = held._transport.get
+
+            def get_after_another_change(path):
+                if "age_ms" not in path:
+                    time.sleep(3)
+                    self.client.publish_list("overtaken", "text", ["later"])
+                    time.sleep(1)
+                return get(path)
+
+            with patch.object(held._transport, "get", get_after_another_change), self.assertRaises(Refused) as refusal:
+                held.publish_list("overtaken", "text", ["earlier"])
+        self.assertEqual((refusal.exception.status, list(self.client.list_entries("overtaken"))), (412, ["later"]))
+        self.client.withdraw_list("overtaken")
+
     def test_without_a_majority_a_question_is_refused_or_its_zero_is_not_clean(self):
         self.fault("pause", "q3", "q4", "q5", undo=("resume", "q3", "q4", "q5"))
         with self.assertRaises(Unavailable) as refusal:

@@ -260,7 +260,7 @@ fn every_row_of_a_file_is_taken_or_makes_the_check_incomplete() {
     ] {
         let read = FeedLists::of_packages(text.as_bytes(), None, false).unwrap();
         let has = read.lists[0].entries.iter().any(|it| it == "* a" || it == "* a =1.2.3");
-        assert!(has == is_taken && (has || read.lacks_packages), "{text}: {read:?}");
+        assert!(has == is_taken && (has || read.lacks_part), "{text}: {read:?}");
     }
     let with_notes = json!({"title": "A list", "tags": ["worm"], "authors": [{"name": "Ann"}], "packages": [ours]});
     assert_eq!(read(&with_notes.to_string()), "* a =1.2.3");
@@ -278,7 +278,7 @@ fn a_record_with_nothing_to_look_for_is_no_failure_among_others() {
         (record("npm", json!([{"introduced": "1.0.0"}, {"fixed": "1.0.0"}])), false),
     ] {
         let read = FeedLists::of_packages(text.as_bytes(), None, false).unwrap();
-        assert!(read.lists.is_empty() && read.lacks_packages != is_whole, "{text}: {read:?}");
+        assert!(read.lists.is_empty() && read.lacks_part != is_whole, "{text}: {read:?}");
     }
 }
 
@@ -356,5 +356,36 @@ fn a_version_or_a_sign_in_a_further_column_is_not_dropped_unsaid() {
         ("Notes", "Removed before it spread"),
     ] {
         assert_eq!(read(&format!("Package,Version,{heading}\na,4.0.0,{cell}")), "* a =4.0.0");
+    }
+}
+
+#[test]
+fn spans_of_one_range_that_meet_or_overlap_are_both_kept() {
+    let spans = |end: &str, start: &str| {
+        let events =
+            json!([{"introduced": "0"}, {end: "1.4.0"}, {"introduced": start}, {"fixed": "1.6.0"}]);
+        read(&record("npm", events))
+    };
+    assert_eq!(spans("last_affected", "1.4.0"), "npm a <=1.4.0; npm a >=1.4.0 <1.6.0");
+    assert_eq!(spans("fixed", "1.2.0"), "npm a <1.4.0; npm a >=1.2.0 <1.6.0");
+}
+
+#[test]
+fn an_indicator_that_is_also_a_word_of_a_package_is_kept_if_it_stands_apart() {
+    for domain in ["gocommunity[.]io", "gocommunity.io"] {
+        let table = format!("type,value\ngo package,gocommunity.io/btree@1.0.0\ndomain,{domain}");
+        assert!(read_as(None, &table).starts_with("gocommunity.io; "), "{domain}");
+    }
+    assert_eq!(read_as(None, "Package,Version\nsocket.io,1.0.0"), "* socket.io =1.0.0");
+    let said = read_as(None, "Name,Range\nBadnet,45.1.2.3");
+    assert!(said.contains("not for addresses: 45.1.2.3"), "{said}");
+}
+
+#[test]
+fn one_page_of_a_longer_feed_does_not_pass_for_the_whole() {
+    let objects = json!([{"type": "indicator", "pattern": "[ipv4-addr:value = '45.1.2.3']"}]);
+    for more in [true, false] {
+        let page = json!({"more": more, "objects": objects}).to_string();
+        assert_eq!(FeedLists::read(page.as_bytes(), &Wanted::default()).unwrap().lacks_part, more);
     }
 }

@@ -2,6 +2,7 @@
 
 import { sleep } from "./dom.js";
 import { readEvents } from "./events.js";
+import { parse } from "./json.js";
 
 /** A querier promises to reply within 5 s. A large reply may take longer, if it never pauses for this long. */
 const REPLY_WITHIN_MS = 10_000;
@@ -190,7 +191,7 @@ export function refuse(reply) {
 
 async function json(method, path, options) {
   const text = await send(method, path, options);
-  return text ? JSON.parse(text) : null;
+  return text ? parse(text) : null;
 }
 
 /**

@@ -3,6 +3,7 @@
 
 import { exchange, prefer, readiness, refuse, session } from "./api.js";
 import { sleep } from "./dom.js";
+import { parse } from "./json.js";
 
 const GIVE_UP_AFTER_MS = 4900;
 /**
@@ -86,7 +87,7 @@ export async function ask(where, options = {}, onProgress = null) {
     await sleep(PROBE_EVERY_MS, signal);
   } while (mayStart() && best?.code !== 429);
   while (attempts.length > 0) await attempts.pop();
-  return best?.ok ? JSON.parse(best.text) : refuse(best);
+  return best?.ok ? parse(best.text) : refuse(best);
 }
 
 /** Replies, from worst to best. */

@@ -30,6 +30,7 @@ CONNECT_TIMEOUT_S = 3.0
 # The longest silence within one request. It allows for the upload of the largest list.
 REPLY_TIMEOUT_S = 30.0
 PROBE_TIMEOUT_S = 1.0
+MOST_CHANGE_IDS = 5
 # A querier that takes longer over a request is probed, to tell a long reply from a frozen querier.
 HEAD_START_S = 0.15
 # Queriers that are all overloaded or electing a leader are asked again for this long.
@@ -158,12 +159,23 @@ class Transport:
 
     def change(self, method: str, path: str, body: Json | None = None) -> Reply:
         """Every attempt has one change ID, so the change is made at most once, and cannot undo a later one."""
-        change_id = self.get(route("change-id")).json()["id"]
+        change_id = self._change_id()
         try:
             return self.request(method, path, body, {"Tallyproof-Change": change_id})
         except Unavailable as error:
             error.add_note("The change may have been made, or may yet be.")
             raise
+
+    def _change_id(self) -> str:
+        """It must date from now, although the very request for it may be held up."""
+        began, told = time.monotonic(), 0.0
+        for _ in range(MOST_CHANGE_IDS):
+            change_id: str = self.get(route("change-id", age_ms=int(1000 * told) or None)).json()["id"]
+            age = time.monotonic() - began
+            if age < told + PROBE_TIMEOUT_S:
+                break
+            told = age
+        return change_id
 
     def request(
         self, method: str, path: str, body: Json | None = None, headers: Mapping[str, str] | None = None

@@ -18,9 +18,9 @@ pub struct FeedLists {
     /// Every entry that the remarks count as left out, with its line, but for plain text and withdrawn records.
     #[serde(skip)]
     pub left_out: Vec<String>,
-    /// Whether some of those are, or may be, packages. A check then says less than the feed asks.
+    /// Whether some of those may be packages, or the feed has more pages. A check then says less than it asks.
     #[serde(skip)]
-    pub lacks_packages: bool,
+    pub lacks_part: bool,
     /// Whether it could be what a server says in place of its feed.
     #[serde(skip)]
     pub is_like_a_message: bool,

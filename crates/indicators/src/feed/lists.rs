@@ -3,8 +3,10 @@
 use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashSet};
+use std::sync::LazyLock;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use regex::Regex;
 use tallyproof_indicator_types::Reading;
 use tallyproof_question::list::{ListKind, MAX_ENTRIES, Origin, written_name};
 use tallyproof_question::spelling::Addresses;
@@ -18,8 +20,11 @@ use super::network::Habit;
 use super::packages::Advisory;
 use super::room::Room;
 use super::{
-    Entry, Feed, Kind, account, as_text, json, messages, packages, ranges, rows, sites, text,
+    Entry, Feed, Kind, account, as_text, json, messages, packages, ranges, rows, signs, sites, text,
 };
+
+/// As TAXII says it.
+static MORE_PAGES: LazyLock<Regex> = LazyLock::new(|| crate::regex(r#""more"\s*:\s*true"#));
 
 /// STIX takes several hundred bytes for each entry.
 pub const MAX_FILE_BYTES: usize = 128 << 20;
@@ -79,18 +84,44 @@ impl FeedLists {
         let mut all = Self::of_indicators(text.into(), wanted, &advisory.lines)?;
         let packages = advisory.beside_indicators().into_lists();
         // A name may look like a domain, and a version like an address.
-        let entries = packages.lists.iter().flat_map(|it| &it.entries);
-        let words = entries.flat_map(|it| it.split([' ', '<', '>', '=', ':', '/']));
-        let words = HashSet::<_>::from_iter(words.map(str::to_lowercase));
-        all.lists.iter_mut().for_each(|list| list.entries.retain(|it| !words.contains(it)));
-        all.lists.retain(|it| !it.entries.is_empty());
-        if all.lists.is_empty() {
-            return Ok(Advisory::read(text, None, wanted.skip_damaged)?.into_lists());
+        let words = packages.words_alone_in(text);
+        let mut versions = Vec::new();
+        for FeedList { kind, entries } in &mut all.lists {
+            let taken = Vec::from_iter(entries.extract_if(.., |it| words.contains(it)));
+            versions.extend(taken.into_iter().filter(|_| *kind == ListKind::Addresses));
         }
+        all.lists.retain(|it| !it.entries.is_empty());
+        let remark = versions.first().map(|it| {
+            format!("Some cells are taken for versions, and not for addresses: {it} is one.")
+        });
+        if all.lists.is_empty() {
+            let mut alone = Advisory::read(text, None, wanted.skip_damaged)?.into_lists();
+            alone.remarks.extend(remark);
+            return Ok(alone);
+        }
+        all.remarks.extend(remark);
         all.lists.extend(packages.lists);
         all.remarks.extend(packages.remarks);
         all.left_out.extend(packages.left_out);
-        Ok(Self { lacks_packages: packages.lacks_packages, ..all })
+        Ok(Self { lacks_part: packages.lacks_part, ..all })
+    }
+
+    /// The words of these packages' names and versions that `text` does not also give apart from them.
+    fn words_alone_in(&self, text: &str) -> HashSet<String> {
+        let entries = self.lists.iter().flat_map(|it| &it.entries);
+        let wholes = entries.flat_map(|it| it.split([' ', '<', '>', '=', ':']));
+        let wholes = HashSet::<_>::from_iter(wholes.map(str::to_lowercase));
+        let mut words =
+            HashSet::from_iter(wholes.iter().flat_map(|it| it.split('/')).map(Into::into));
+        let text = signs::tidy(text).to_lowercase();
+        for cell in text.split(|it: char| it.is_whitespace() || ",;|\"'`".contains(it)) {
+            if cell.contains("[.]") {
+                cell.replace("[.]", ".").split(['/', ':']).for_each(|it| _ = words.remove(it));
+            } else if !wholes.contains(cell) {
+                words.remove(cell);
+            }
+        }
+        words
     }
 
     /// The lines `of_packages` are another reader's to account for.
@@ -112,7 +143,7 @@ impl FeedLists {
         let (heading, is_json) = (wanted.reading.column.as_deref(), json::is_json(&text));
         let column = heading.filter(|_| is_of_text || !is_json);
         let column = column.map(|it| Column::of(&text, it)).transpose()?;
-        let read = if is_of_text {
+        let mut read = if is_of_text {
             Self::of_texts(&text, column)?
         } else {
             let place = heading.and_then(Place::under).filter(|it| it.is_labelled());
@@ -142,6 +173,10 @@ impl FeedLists {
             true => messages::could_be_one_among_sentences(&text, count),
             false => messages::could_be_one(&text, count),
         };
+        if is_json && MORE_PAGES.is_match(&text) {
+            read.remarks.push("This is one page of a longer feed: join its pages first.".into());
+            read.lacks_part = true;
+        }
         Ok(Self { is_like_a_message, reading: wanted.reading.clone(), ..read })
     }
 
@@ -193,8 +228,8 @@ impl FeedLists {
         let named = rest.entries.iter().filter(|it| it.kind != Kind::Text);
         let left_out = named.map(Entry::quoted).collect();
         remarks.extend(rest.left_out());
-        let (reading, lacks_packages, is_like_a_message, claims) = Default::default();
-        Self { lists, remarks, reading, left_out, lacks_packages, is_like_a_message, claims }
+        let (reading, lacks_part, is_like_a_message, claims) = Default::default();
+        Self { lists, remarks, reading, left_out, lacks_part, is_like_a_message, claims }
     }
 
     fn of_entries(entries: Vec<Entry>, wanted: &Wanted) -> Result<Self> {

@@ -3,6 +3,7 @@
 
 import { file, mayAsk, post } from "../api.js";
 import { button, complaint, fill, h, table, withCode } from "../dom.js";
+import { parse } from "../json.js";
 import { hostLink } from "./hosts.js";
 import { text } from "./values.js";
 
@@ -31,7 +32,7 @@ export function hitsView({ id, saved, count, where, since_s, group_by: by }) {
     const rows = (await exported.text())
       .trim()
       .split("\n")
-      .map((line) => JSON.parse(line))
+      .map(parse)
       .filter((it) => "value" in it)
       .map((it) => h("tr", h("td", hostLink(it.host)), cell(it)));
     fill(

@@ -4,6 +4,7 @@
 import { file, get, mayAsk, remove } from "../api.js";
 import { button, download, fill, h, keepFresh, link, withCode } from "../dom.js";
 import { moment, number, sentence } from "../format.js";
+import { parse } from "../json.js";
 import { hostLink, nameList } from "./hosts.js";
 import { huntChart } from "./hunt-chart.js";
 import { periodBadge } from "./period.js";
@@ -206,7 +207,7 @@ function factsView(name) {
   const view = h("div.stack");
   /** @type {(line: string) => unknown} */
   const facts = (line) => {
-    const { value, hidden } = JSON.parse(line);
+    const { value, hidden } = parse(line);
     return [
       hidden && h("p.notable", `Left out, since they are sensitive: ${hidden.join(", ")}`),
       h("pre.scrolls", JSON.stringify(value, null, 2)),

@@ -88,7 +88,7 @@ impl Check {
         let (mut all, mut is_whole) = (Claims::default(), true);
         for file in &self.files {
             let feed = lists::read_feed(file, read)?;
-            is_whole &= !feed.lacks_packages;
+            is_whole &= !feed.lacks_part;
             all.extend(feed.claims);
         }
         let all = BTreeSet::from_iter(all.entries());

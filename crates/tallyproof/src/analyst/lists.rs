@@ -19,7 +19,7 @@ use tallyproof_api::lists::{
 use tallyproof_daemon::cli::Connection;
 use tallyproof_indicators::feed::{Doubtful, FeedList, FeedLists, MAX_FILE_BYTES, Reading, Wanted};
 use tallyproof_question::list::{ListKind, MAX_ENTRIES, written_name};
-use tallyproof_question::{LIBRARIES, Question};
+use tallyproof_question::{LIBRARIES, MAX_EXPRESSION_BYTES, Question};
 use tallyproof_sketch::{Answer, AskOptions, Status};
 
 use super::terminal::{PLAIN, harmless, heading, print, print_json, table, with_progress};
@@ -188,7 +188,7 @@ impl Publish {
                 )?,
             }
         }
-        Ok(code_if_whole(!feed.lacks_packages))
+        Ok(code_if_whole(!feed.lacks_part))
     }
 
     fn run(&self, client: &Client) -> Result<ExitCode> {
@@ -197,7 +197,7 @@ impl Publish {
         if feed.is_like_a_message {
             self.refuse_a_message(client, &earlier, &feed)?;
         }
-        let FeedLists { lists, reading, lacks_packages, .. } = feed;
+        let FeedLists { lists, reading, lacks_part, .. } = feed;
         let reading = (self.column.is_some() || reading != Reading::default()).then_some(reading);
         let is_alone = lists.len() == 1 && earlier.is_empty();
         let with_name = |FeedList { kind, entries }| {
@@ -224,7 +224,7 @@ impl Publish {
         for ShownList { list, .. } in earlier.iter().filter(|_| self.kind.is_none()) {
             eprintln!("The file has no {}, so {} stays as it was.", list.kind.name(), list.name);
         }
-        Ok(code_if_whole(!lacks_packages))
+        Ok(code_if_whole(!lacks_part))
     }
 
     fn refuse_a_message(
@@ -290,9 +290,11 @@ impl Asking {
     ) -> Result<Reply> {
         eprintln!("Asking: {}", harmless(expression));
         let question = Question::compile(expression)?;
+        // The count matters more than which entry each match has.
+        let fits = |by: &String| expression.len() + by.len() <= MAX_EXPRESSION_BYTES;
         let options = AskOptions {
             since_s: since.filter(|_| question.reads_history()),
-            ..AskOptions::grouped_by(Some(hits::grouping(expression)))
+            ..AskOptions::grouped_by(Some(hits::grouping(expression)).filter(fits))
         };
         let until = Instant::now() + Duration::from_secs(self.wait.into());
         let (mut pause, mut lacked) = (FIRST_PAUSE, u64::MAX);

@@ -283,8 +283,17 @@ test("a list that takes long to go up a slow link is published", async (t) => {
     await page.waitForTimeout(10_500);
     await route.continue();
   });
+  page.once("dialog", (it) => it.accept());
   await press(page, "Publish");
   await page.getByRole("region", { name: "slow" }).waitFor({ timeout: 60_000 });
+});
+
+test("a value of 64 bits keeps every digit", async (t) => {
+  const page = await open(t, "ask");
+  const asked = ["ask", "n == 1", "--by", "1768086000123456700 + int(n)", "--json"];
+  const { id } = JSON.parse((await lab.tallyproof(...asked)).stdout);
+  await page.goto(`${page.url().split("#")[0]}#/ask?answer=${id}`);
+  await see(page, "dl.groups dt", "1768086000123456701");
 });
 
 test("the download of an unsaved answer says how many matches it lacks", async (t) => {

@@ -102,3 +102,17 @@ fn a_check_does_not_answer_about_a_file_that_has_taken_its_lists_name_meanwhile(
     assert!(!shown.contains("No host matches"), "{shown}");
     assert!(!is_told || !done.status.success());
 }
+
+#[test]
+fn an_advisory_with_every_kind_of_entry_is_checked_under_a_long_name() {
+    let (rig, name) = (Rig::start(3, 1, 1), "aa24-131a-black-basta");
+    let rows =
+        format!("domain,bad.com\nip,45.1.2.3\nsha256,{}\npackage,a@1.0.0", blake3::hash(b""));
+    fs::write(rig.path("a.csv"), format!("type,value\n{rows}\n")).unwrap();
+    rig.run(&["list", "publish", name, "--from", "a.csv"]);
+    eventually("it is answered", || {
+        let shown =
+            rig.command(&["list", "check", name, "--wait", "1s", "--json"]).output().unwrap();
+        serde_json::from_slice::<Value>(&shown.stdout).is_ok_and(|it| it["saved"] == true)
+    });
+}

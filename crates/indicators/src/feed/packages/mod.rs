@@ -107,7 +107,7 @@ impl Advisory {
             claims: entries,
             remarks,
             reading: Reading::default(),
-            lacks_packages: !left_out.is_empty(),
+            lacks_part: !left_out.is_empty(),
             left_out,
             is_like_a_message: false,
         }

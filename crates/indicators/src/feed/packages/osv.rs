@@ -230,14 +230,18 @@ fn spans(events: Vec<Event>, scheme: Scheme) -> Result<Vec<Span>> {
     }
     ensure!(sorted.iter().any(|it| it.0 == Bound::From), "a range has no `introduced`");
     let (mut spans, mut open, mut spare_fix) = (Vec::new(), None, None::<String>);
+    // Where two spans overlap, the second starts while the first is open.
+    let mut inner = None;
     for event in sorted {
         if event.0 == Bound::From {
             // A flaw that is fixed where it is introduced is in no version.
             let order = spare_fix.take().and_then(|it| compare_versions(scheme, &it, &event.1));
             if order != Some(Ordering::Equal) {
-                open.get_or_insert(Vec::from_iter(Some(event).filter(|it| !is_first(it))));
+                let start = Some(Vec::from_iter(Some(event).filter(|it| !is_first(it))));
+                (open, inner) =
+                    if open.is_some() { (open, inner.or(start)) } else { (start, None) };
             }
-        } else if let Some(start) = open.take() {
+        } else if let Some(start) = open.take().or_else(|| inner.take()) {
             spans.push([start, vec![event]].concat());
         } else {
             spare_fix = Some(event.1);

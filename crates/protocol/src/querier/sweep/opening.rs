@@ -96,7 +96,8 @@ impl Arrivals {
         if !cores.has_background() || waiting() < WORTH_HANDING_OVER {
             return;
         }
-        let (mut parts, opener) = (self.take_waiting(flows, sweep.0), Arc::new(Opener::new(sweep)));
+        let (mut parts, opener) =
+            (self.take_waiting(usize::MAX, flows, sweep.0), Arc::new(Opener::new(sweep)));
         self.busy.extend(parts.iter().map(|it| it.part));
         while !parts.is_empty() {
             let some = parts.split_off(parts.len().saturating_sub(PARTS_PER_JOB));
@@ -106,11 +107,16 @@ impl Arrivals {
         }
     }
 
-    /// The new receipts in the jobs that have ended, and in all else that has come. They must be
-    /// inserted into `receipts` before the next call.
+    /// Whether some part's arrivals could be opened now.
+    pub fn has_more(&self) -> bool {
+        self.waiting.keys().any(|it| !self.busy.contains(it))
+    }
+
+    /// The new receipts in the jobs that have ended, and in all else that has come for the `most` first
+    /// parts. They must be inserted into `receipts` before the next call.
     pub fn open(
         &mut self,
-        now: Time,
+        (now, most): (Time, usize),
         flows: &mut Flows,
         sweep @ (receipts, ..): Sweep<'_>,
         cores: &Cores,
@@ -125,7 +131,7 @@ impl Arrivals {
                 self.waiting.entry(*part).or_default().splice(..0, news.drain(..).map(|it| it.0));
             }
         }
-        let waiting = self.take_waiting(flows, receipts);
+        let waiting = self.take_waiting(most, flows, receipts);
         ended.iter().for_each(|it| _ = self.busy.remove(&it.part));
         let is_little = waiting.len() < PARTS_PER_JOB || cores.has_background();
         let cores = if is_little { &Cores::default() } else { cores };
@@ -142,13 +148,18 @@ impl Arrivals {
         ended.into_iter().flat_map(|it| it.news).collect()
     }
 
-    fn take_waiting(&mut self, flows: &[Flow], receipts: &Receipts) -> Vec<ClosedPart> {
+    fn take_waiting(
+        &mut self,
+        most: usize,
+        flows: &[Flow],
+        receipts: &Receipts,
+    ) -> Vec<ClosedPart> {
         let free = self.waiting.extract_if(.., |part, _| !self.busy.contains(part));
         let closed = |(part, arrivals): (usize, _)| {
             let (known, carriers) = (known(receipts, part), flows[part].carriers.clone());
             ClosedPart { part, known, arrivals, carriers }
         };
-        free.map(closed).collect()
+        free.take(most).map(closed).collect()
     }
 }
 

@@ -21,6 +21,9 @@ use crate::{
 /// A host that is later than this could be in no answer, so it is not waited for in the next.
 pub const TEACHES_FOR: Duration = Duration::from_millis(3700);
 
+/// Enough to fill the samples, in a fleet that is large enough for that to matter.
+const FIRST_PARTS: usize = 64;
+
 impl OpenSweep {
     /// Takes the replies in a datagram that `top` is known to have sent. No honest relay has receipts
     /// of a part that has yet to be ordered.
@@ -78,7 +81,8 @@ impl OpenSweep {
         replies.retain(|reply| matches!(reply.content, Content::Receipts { .. }));
         self.take(at, top, replies);
         let of = (&*self.receipts, &self.signed, &Vec::new as _);
-        let opened = self.arrivals.open(at.now, &mut self.flows, of, &Cores::default());
+        let opened =
+            self.arrivals.open((at.now, usize::MAX), &mut self.flows, of, &Cores::default());
         for (arrival, mut new) in opened {
             self.note_lag(at, &new, fleet);
             if at.came_at - self.started_at < TEACHES_FOR || self.is_lagging() {
@@ -91,21 +95,14 @@ impl OpenSweep {
 
     /// Checks all that has come since the last call, and tells the flows and the queries.
     pub fn check_replies(&mut self, now: Time, fleet: &mut FleetState, cores: &Cores) {
-        let sieves = || self.queries.iter().map(|it| it.sieve()).collect();
-        let of = (&*self.receipts, &self.signed, &sieves as _);
-        if now - self.started_at < TUNING.sweep_lifetime {
-            let last_tick = Time::from(self.tick_at - self.tick.into());
-            self.arrivals.hand_over(last_tick, &self.flows, of, cores);
+        // Until the samples have filled, this thread must rank every host. So a backlog, such as a
+        // successor's, is taken in rounds, and other threads rank the later ones.
+        let mut most = if cores.has_background() { usize::MAX } else { FIRST_PARTS };
+        self.check_receipts((now, most), fleet, cores);
+        while !cores.has_background() && self.arrivals.has_more() {
+            most = most.saturating_mul(4);
+            self.check_receipts((now, most), fleet, cores);
         }
-        let mut opened = self.arrivals.open(now, &mut self.flows, of, cores);
-        for query in self.queries.iter_mut().filter(|it| !it.is_answered) {
-            query.low_ranks.advance(query.sketch.key, &self.receipts.topology, cores);
-        }
-        for (arrival, new) in &mut opened {
-            self.note_lag(arrival.at, new, fleet);
-            self.take_receipts(arrival.at, new, Way::Relayed(arrival), fleet);
-        }
-        cores.discard(opened);
 
         let topology = Arc::clone(&self.receipts.topology);
         for (came_at, query, witness) in
@@ -120,6 +117,29 @@ impl OpenSweep {
         for (came_at, answered) in witnesses {
             self.take_witness(Dated { came_at, now }, answered, Way::Relayed(()), fleet);
         }
+    }
+
+    fn check_receipts(
+        &mut self,
+        (now, most): (Time, usize),
+        fleet: &mut FleetState,
+        cores: &Cores,
+    ) {
+        let sieves = || self.queries.iter().map(|it| it.sieve()).collect();
+        let of = (&*self.receipts, &self.signed, &sieves as _);
+        if now - self.started_at < TUNING.sweep_lifetime {
+            let last_tick = Time::from(self.tick_at - self.tick.into());
+            self.arrivals.hand_over(last_tick, &self.flows, of, cores);
+        }
+        let mut opened = self.arrivals.open((now, most), &mut self.flows, of, cores);
+        for query in self.queries.iter_mut().filter(|it| !it.is_answered) {
+            query.low_ranks.advance(query.sketch.key, &self.receipts.topology, cores);
+        }
+        for (arrival, new) in &mut opened {
+            self.note_lag(arrival.at, new, fleet);
+            self.take_receipts(arrival.at, new, Way::Relayed(arrival), fleet);
+        }
+        cores.discard(opened);
     }
 
     fn note_lag(
