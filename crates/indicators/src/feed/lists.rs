@@ -23,6 +23,7 @@ use super::{
     Entry, Feed, Kind, account, as_text, json, messages, packages, ranges, rows, signs, sites, text,
 };
 
+static NAMES_VERSIONS: LazyLock<Regex> = LazyLock::new(|| crate::regex("(?i)version|package"));
 /// As TAXII says it.
 static MORE_PAGES: LazyLock<Regex> = LazyLock::new(|| crate::regex(r#""more"\s*:\s*true"#));
 
@@ -91,7 +92,8 @@ impl FeedLists {
             versions.extend(taken.into_iter().filter(|_| *kind == ListKind::Addresses));
         }
         all.lists.retain(|it| !it.entries.is_empty());
-        let remark = versions.first().map(|it| {
+        // A heading of `Range` alone may be over either.
+        let remark = versions.first().filter(|_| !NAMES_VERSIONS.is_match(text)).map(|it| {
             format!("Some cells are taken for versions, and not for addresses: {it} is one.")
         });
         if all.lists.is_empty() {

@@ -190,5 +190,5 @@ test("a monitor whose advisory has gained a list is asked again in its wider wor
   await publish("debian:12 openssl <0", "npm evil-pad =1.0.0");
   const page = await signedIn(t, lab.token, "monitors?name=grown");
   await page.locator("a[href*=libraries]", { hasText: "Ask it now" }).click();
-  assert.match(await page.getByLabel("How many hosts match").inputValue(), /libraries/);
+  await page.waitForURL(/#\/ask\?.*libraries/);
 });
