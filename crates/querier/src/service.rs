@@ -61,12 +61,14 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::http::connections::Connections;
 use crate::http::routes;
-use crate::http::server::Server;
+use crate::http::server::{Server, Threads};
 use crate::http::state::AppState;
 use crate::tunnels::{Tunnels, WithTunnels};
 
 /// The work here is light, and more threads would only wake each other.
 const API_THREADS: usize = 3;
+const CONNECTION_THREADS: usize = 2;
+const HANDSHAKE_THREADS: usize = 2;
 const LEDGER_THREADS: usize = 2;
 /// All that was confirmed is on the disk already, so a store that hangs need not be waited for.
 const CLOSE_WITHIN: Duration = Duration::from_secs(15);
@@ -81,12 +83,15 @@ pub fn run<L: Link>(
     let runtime = |name: &str, threads| {
         Builder::new_multi_thread().thread_name(name).worker_threads(threads).enable_all().build()
     };
-    // Separate runtimes, so that a burst of TLS handshakes cannot delay a Raft heartbeat and cause
-    // an election.
+    // Separate runtimes, so that no burst of requests or handshakes can delay a Raft heartbeat and cause
+    // an election, or delay a deadline.
     let (api, ledger) = (runtime("api", API_THREADS)?, runtime("ledger", LEDGER_THREADS)?);
-    let outcome = api.block_on(serve(config, wrap_link, adjust_ledger, ledger.handle()));
-    api.shutdown_timeout(Duration::from_secs(1));
-    ledger.shutdown_timeout(Duration::from_secs(1));
+    let (https, tls) = (runtime("https", CONNECTION_THREADS)?, runtime("tls", HANDSHAKE_THREADS)?);
+    let threads = Threads { connections: https.handle().clone(), handshakes: tls.handle().clone() };
+    let outcome = api.block_on(serve(config, wrap_link, adjust_ledger, (ledger.handle(), threads)));
+    [tls, https, api, ledger]
+        .into_iter()
+        .for_each(|it| it.shutdown_timeout(Duration::from_secs(1)));
     outcome
 }
 
@@ -105,7 +110,7 @@ async fn serve<L: Link>(
     config: QuerierConfig,
     wrap_link: impl FnOnce(QuerierLink) -> L + Send + 'static,
     adjust_ledger: impl FnOnce(tallyproof_ledger::Config) -> tallyproof_ledger::Config,
-    ledger_runtime: &Handle,
+    (ledger_runtime, threads): (&Handle, Threads),
 ) -> Result<()> {
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
@@ -120,7 +125,7 @@ async fn serve<L: Link>(
     let keys = KeyFiles::read(&config)?;
     let (id, registry) = first_registry(&config, &keys.first_fleet_key)?;
     let link = tallyproof_overlay::sockets::bind(&config)?;
-    let server = Server::bind(&config)?;
+    let server = Server::bind(&config, threads)?;
     let outbound = Outbound::new(&config)?;
     let sign_on = SignOn::new(&config, &outbound)?;
 

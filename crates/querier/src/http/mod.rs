@@ -4,6 +4,7 @@ pub mod connections;
 mod console;
 pub mod downloads;
 mod expiry;
+mod punctual;
 mod refused;
 pub mod routes;
 pub mod server;

@@ -1,10 +1,11 @@
 //! The HTTPS server, with a bound on all that a client can make it hold.
 
+use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
 use std::pin::pin;
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use axum::Router;
@@ -21,10 +22,12 @@ use tallyproof_serving::config::QuerierConfig;
 use tallyproof_serving::deadlines::REPLY_WITHIN;
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 use tokio_rustls::TlsAcceptor;
 
 use super::connections::{Connection, Connections};
+use super::punctual::{WaitingSince, elsewhere};
 
 /// The limit on a request's line and headers together. A larger request gets a 431.
 const MAX_HEADER_BYTES: usize = 16 << 10;
@@ -44,20 +47,30 @@ const LAST_HANDSHAKE_WITHIN: Duration = Duration::from_secs(2);
 pub struct Server {
     listener: TcpListener,
     tls: TlsAcceptor,
+    threads: Threads,
     pub certificate_expiry: Option<Timestamp>,
 }
 
+/// No handler runs on either. See [`super::punctual`].
+#[derive(Clone)]
+pub struct Threads {
+    pub connections: Handle,
+    pub handshakes: Handle,
+}
+
 impl Server {
-    pub fn bind(config: &QuerierConfig) -> Result<Self> {
+    pub fn bind(config: &QuerierConfig, threads: Threads) -> Result<Self> {
         // Raise the open-file limit. At the usual 1,024, connections would leave no files for the
         // ledger.
         let mut files = getrlimit(Resource::Nofile);
         files.current = files.maximum;
         setrlimit(Resource::Nofile, files).ok();
         let (tls, certificate_expiry) = tls(config)?;
+        let connections = threads.connections.clone();
+        let _entered = connections.enter();
         let listener = listen(config.listen_https)
             .with_context(|| format!("cannot listen on {}", config.listen_https))?;
-        Ok(Self { listener, tls, certificate_expiry })
+        Ok(Self { listener, tls, threads, certificate_expiry })
     }
 
     /// Serves until `stop` resolves, and then finishes the requests in flight.
@@ -67,10 +80,27 @@ impl Server {
         connections: &Connections,
         stop: impl Future<Output = T>,
     ) -> T {
+        let threads = self.threads.connections.clone();
+        let mut serving = pin!(self.accept(router, connections, stop));
+        // A socket or a task belongs to the runtime within which it was made.
+        poll_fn(|context| {
+            let _entered = threads.enter();
+            serving.as_mut().poll(context)
+        })
+        .await
+    }
+
+    async fn accept<T>(
+        self,
+        router: Router,
+        connections: &Connections,
+        stop: impl Future<Output = T>,
+    ) -> T {
         let (stopping, mut stop) = (watch::Sender::new(()), pin!(stop));
         let start = |(socket, peer): (TcpStream, SocketAddr)| {
             let connection = Arc::new(connections.accept(peer.ip()));
-            let (tls, router, stopping) = (self.tls.clone(), router.clone(), stopping.subscribe());
+            let tls = (self.tls.clone(), self.threads.handshakes.clone());
+            let (router, stopping) = (router.clone(), stopping.subscribe());
             tokio::spawn(async move {
                 tokio::select! {
                     biased;
@@ -102,11 +132,12 @@ impl Server {
 /// mark it as authenticated.
 async fn serve_requests(
     socket: TcpStream,
-    tls: TlsAcceptor,
+    (tls, handshakes): (TlsAcceptor, Handle),
     router: Router,
     connection: &Arc<Connection>,
     mut stopping: watch::Receiver<()>,
 ) -> Result<()> {
+    let accepted = Instant::now();
     socket.set_nodelay(true)?;
     socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES).ok();
     socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(MAX_STALL)).ok();
@@ -119,17 +150,22 @@ async fn serve_requests(
         tokio::time::timeout(LAST_HANDSHAKE_WITHIN, requested.notified()).await.ok();
         tokio::time::sleep(LAST_REQUEST_WITHIN).await;
     });
+    let handshake = tls.accept(tokio::io::join(reader.take(MAX_HANDSHAKE_BYTES), writer));
     let mut stream = tokio::select! {
-        stream = tls.accept(tokio::io::join(reader.take(MAX_HANDSHAKE_BYTES), writer)) => stream?,
+        stream = elsewhere(&handshakes, handshake) => stream.context("the querier is stopping")??,
         () = &mut stopped => return Ok(()),
     };
     stream.get_mut().0.reader_mut().set_limit(u64::MAX);
 
-    let router = TowerToHyperService::new(router);
+    let (router, handshake) =
+        (TowerToHyperService::new(router), Mutex::new(Some(accepted..Instant::now())));
     let service = service_fn(|mut request| {
         connection.requested();
         requested.notify_one();
         request.extensions_mut().insert(connection.clone());
+        let (first, now) = (handshake.lock().ok().and_then(|mut it| it.take()), Instant::now());
+        let since = first.map_or(WaitingSince(now), |it| WaitingSince::first(it, now));
+        request.extensions_mut().insert(since);
         router.call(request)
     });
     let mut http = http1::Builder::new();
@@ -202,7 +238,9 @@ mod tests {
             .with_no_client_auth()
             .with_cert_resolver(Arc::new(ResolvesServerCertUsingSni::new()));
 
-        let server = Server { listener, tls: Arc::new(tls).into(), certificate_expiry: None };
+        let threads = Threads { connections: Handle::current(), handshakes: Handle::current() };
+        let server =
+            Server { listener, tls: Arc::new(tls).into(), threads, certificate_expiry: None };
         let stopped = Instant::now();
         server.serve(Router::new(), &Connections::default(), async {}).await;
         assert!(stopped.elapsed() >= LAST_HANDSHAKE_WITHIN, "it had no time for its request");

@@ -62,7 +62,7 @@ role!(Admin, Role::Admin);
 role!(NewAgent, Role::Agent);
 role!(NewRelay, Role::Relay);
 
-/// When a request's headers arrived, which is when its five seconds start.
+/// When a request's headers arrived. It is served from nothing older.
 #[derive(Clone, Copy)]
 pub struct Received(pub Instant);
 

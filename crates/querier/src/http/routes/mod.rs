@@ -59,7 +59,7 @@ use axum::Router;
 use axum::extract::{DefaultBodyLimit, MatchedPath, Request, State};
 use axum::http::{HeaderValue, header};
 use axum::middleware::{Next, from_fn, from_fn_with_state};
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
 use axum::routing::get;
 use bytes::Bytes;
 use tallyproof_api::findings::MAX_REPORT_BYTES;
@@ -68,12 +68,14 @@ use tallyproof_ledger::with_conditions;
 use tallyproof_serving::deadlines::LAST_RESORT;
 use tallyproof_serving::metrics::Metrics;
 use tallyproof_serving::refusal::{Ground, Refusal};
+use tokio::runtime::Handle;
 use utoipa::openapi::OpenApi;
 use utoipa_axum::router::{OpenApiRouter, UtoipaMethodRouterExt};
 use utoipa_axum::routes;
 
 use self::extract::Received;
 use self::replies::json_bytes;
+use super::punctual::{self, WaitingSince};
 use super::state::AppState;
 use super::{console, shares};
 use crate::http::refused::Refused;
@@ -84,6 +86,7 @@ pub fn openapi() -> OpenApi {
     schemas::complete(documented().into_openapi())
 }
 
+/// Its handlers run on the present runtime, wherever it is called from.
 pub fn router(state: AppState) -> Router {
     let document = Bytes::from(openapi().to_json().expect("the document always encodes"));
     Router::from(documented())
@@ -104,7 +107,7 @@ pub fn router(state: AppState) -> Router {
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .layer(from_fn(replies::mark_if_out_of_date))
         .layer(from_fn_with_state(Arc::default(), shares::limit))
-        .layer(from_fn_with_state(state.metrics.clone(), around_every_request))
+        .layer(from_fn_with_state((state.metrics.clone(), Handle::current()), around_every_request))
         .layer(from_fn_with_state(state.clone(), progress::stream_if_wanted))
         .layer(console::allow_other_queriers(&state.config.peers))
         .with_state(state)
@@ -233,17 +236,18 @@ fn documented() -> OpenApiRouter<AppState> {
 }
 
 async fn around_every_request(
-    State(metrics): State<Arc<Metrics>>,
+    State((metrics, work)): State<(Arc<Metrics>, Handle)>,
     mut request: Request,
     next: Next,
 ) -> Response {
-    request.extensions_mut().insert(Received(Instant::now()));
+    let now = Instant::now();
+    request.extensions_mut().insert(Received(now));
+    let WaitingSince(since) = *request.extensions_mut().get_or_insert(WaitingSince(now));
+    // A host on a poor link needs all its time after the handshake.
+    let since = if shares::is_question(&request) { since } else { now };
     let route = request.extensions().get::<MatchedPath>().cloned();
     let allowed = LAST_RESORT + upload_time(request.method().as_str(), request.uri().path());
-    let mut response =
-        tokio::time::timeout(allowed, next.run(request)).await.unwrap_or_else(|_| {
-            Refused(Refusal::unavailable("this took too long: try again")).into_response()
-        });
+    let mut response = punctual::respond(work, since + allowed, next.run(request)).await;
     metrics
         .responded(route.as_ref().map_or("other", MatchedPath::as_str), response.status().as_str());
     let headers = response.headers_mut();

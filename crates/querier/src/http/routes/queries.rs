@@ -34,6 +34,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::extract::{Analyst, Body, Path, Query, Reader, Received, bearer};
 use super::progress::Watch;
 use super::replies::{catch_up, json_bytes};
+use crate::http::punctual::WaitingSince;
 use crate::http::refused::Refused;
 
 const MAX_KEY_BYTES: usize = 255;
@@ -145,17 +146,18 @@ pub async fn ask(
     State(trust): State<Arc<Trust>>,
     State(pipeline): State<Arc<Pipeline>>,
     Extension(Received(received)): Extension<Received>,
+    Extension(since): Extension<WaitingSince>,
     watch: Option<Extension<Arc<Watch>>>,
     Analyst(token): Analyst,
     headers: HeaderMap,
     Query(explain): Query<Explain>,
     Body(ask): Body<Ask>,
 ) -> Result<Response, Refused> {
-    let watched = watch.as_ref().map(|it| it.begin());
+    let (watched, deadline) = (watch.as_ref().map(|it| it.begin()), ask.deadline(since));
     // With no majority by then, there would be no time to ask another querier, or to save.
-    let confirming =
-        trust.confirm(received, received + (ask.deadline(received) - received) * 2 / 3);
-    let beginning = begin((ledger, tokens, pipeline), (token, &headers), ask, (received, watched));
+    let confirming = trust.confirm(received, received + (deadline - received) * 2 / 3);
+    let beginning =
+        begin((ledger, tokens, pipeline), (token, &headers), ask, (received..deadline, watched));
     // The sweep runs meanwhile, and nothing of it is shown before.
     let (begun, confirmed) = tokio::join!(beginning, confirming);
     confirmed?;
@@ -165,9 +167,9 @@ pub async fn ask(
 }
 
 impl Ask {
-    fn deadline(&self, received: Instant) -> Instant {
+    fn deadline(&self, WaitingSince(since): WaitingSince) -> Instant {
         let timeout = self.timeout_ms.map_or(REPLY_WITHIN, Duration::from_millis);
-        received + timeout.clamp(LEAST_TIMEOUT, REPLY_WITHIN)
+        since + timeout.clamp(LEAST_TIMEOUT, REPLY_WITHIN)
     }
 }
 
@@ -176,9 +178,8 @@ async fn begin(
     (ledger, tokens, pipeline): (Ledger, Arc<TokenStore>, Arc<Pipeline>),
     (token, headers): (Token, &HeaderMap),
     mut ask: Ask,
-    (received, watched): (Instant, Option<WatchId>),
+    (Range { start: received, end: deadline }, watched): (Range<Instant>, Option<WatchId>),
 ) -> Result<JoinHandle<Result<Bytes, Refusal>>, Refusal> {
-    let deadline = ask.deadline(received);
     if !ask.only_if_saved {
         super::slips::refuse(&ask.expression, ask.group_by.as_deref())?;
     }
