@@ -22,7 +22,6 @@ An old agent's no fails, also in late records. Its value goes into the group `to
 ## What is left
 
 - An old agent's yes counts, although a negation can make that wrong too. Failing it would hide real matches.
-- An own fact that holds a domain is compared by more spellings since 0.3.1, and the table has no row for that.
 - A stack shows an old agent's value.
 - An agent gives its release at its first check-in, up to 10 s after it starts, and one that has not is taken for as old as the oldest that has. An older agent [gets no leave](bugs/r4-rolled-back-agent-was-believed.md) while it would pass for a newer one. But a sweeper may read that up to 5 s late in a large fleet, and a rollback from 0.3.0 to 0.2.1 shows only at the check-in.
 - Each querier reads every host's row when the table changes, with at most a tenth of a core. That was not timed at 400,000 hosts.

@@ -41,6 +41,9 @@ const MEMBERS: [(Release, &str); 1] = [(V0_3_1, "processes.started_at")];
 /// The same for functions, on any fact. One that an agent lacks fails by itself.
 const FUNCTIONS: [(Release, &str); 1] = [(V0_3_0, "version")];
 
+/// The same for domains, in any fact.
+const DOMAINS: Release = V0_3_1;
+
 /// What a program of this build calls itself.
 pub fn own_release() -> Release {
     release(env!("CARGO_PKG_VERSION"))
@@ -72,6 +75,7 @@ fn oldest_reader_at(own: Release, question: &Question) -> Release {
         .map(of_fact)
         .chain(of_members)
         .chain(of_functions)
+        .chain(question.compares_domains().then_some(DOMAINS))
         .max()
         .unwrap_or(ANY)
         .min(own)
@@ -93,6 +97,12 @@ mod tests {
             ("tills.exists(t, version(t.patch) > '7.2')", V0_3_0),
             ("processes.exists(p, p.name == 'nc')", V0_3_0),
             ("processes.exists(p, p.started_at > '2027-01-01T00:00:00Z')", V0_3_1),
+            ("hostname == 'till-7'", ANY),
+            ("host == 'a.example.com' && file.endsWith('.exe')", ANY),
+            ("hostname == '*.pos.example.com'", V0_3_1),
+            ("dns_queries.exists(d, d in ['https://bad.com/gate.php'])", V0_3_1),
+            ("mail.exists(m, m['sender_domain'].endsWith('.bad.com.'))", V0_3_1),
+            ("peer == 'sklep.bücher.pl'", V0_3_1),
             ("'BASH' in packages || libraries.exists(l, l.name == 'h2')", V0_3_1),
         ] {
             assert_eq!(oldest(V0_3_1, expression), needed, "{expression}");

@@ -99,11 +99,7 @@ pub fn find(name: &str, is_method: bool, arguments: usize) -> Result<&'static Fu
 impl crate::Question {
     /// Whether it calls this function anywhere.
     pub fn calls(&self, name: &str) -> bool {
-        fn calls(node: &Node, name: &str) -> bool {
-            matches!(node, Node::Call(function, _) if function.name == name)
-                || node.children().into_iter().any(|it| calls(it, name))
-        }
-        calls(&self.plan, name)
+        self.plan.has(&|it| matches!(it, Node::Call(function, _) if function.name == name))
     }
 }
 

@@ -140,6 +140,18 @@ impl Named {
     }
 }
 
+fn words_of(key: &[u8]) -> impl Iterator<Item = &[u8]> {
+    key.chunk_by(|a, b| {
+        a.is_ascii_alphabetic() && b.is_ascii_lowercase()
+            || a.is_ascii_uppercase() && b.is_ascii_uppercase()
+    })
+}
+
+/// Whether a fact or member of this name can have [`Mark::Domain`].
+pub fn may_name_a_domain(key: &[u8]) -> bool {
+    !matches!(words_of(key).fold(Named::Otherwise, Named::followed_by), Named::Otherwise)
+}
+
 /// Marks a host's packed facts.
 pub fn mark(packed: &mut [u8]) {
     let mut edits = Edits::of(packed);
@@ -305,13 +317,9 @@ fn mark_by_names(value: Value<'_>, named: Named, edits: &mut Edits) {
         // A host's own label is compared as it was enrolled.
         let is_label = key == b"host" && map.get(b"store").is_some();
         if !is_label && !WITHOUT_DOMAINS.iter().any(|it| it.as_bytes() == key) {
-            let words = key.chunk_by(|a, b| {
-                a.is_ascii_alphabetic() && b.is_ascii_lowercase()
-                    || a.is_ascii_uppercase() && b.is_ascii_uppercase()
-            });
             let is_plain = PLAIN_WORDS.iter().any(|it| it.as_bytes() == key);
             let above = if is_plain { named } else { Named::Otherwise };
-            mark_by_names(value, words.fold(above, Named::followed_by), edits);
+            mark_by_names(value, words_of(key).fold(above, Named::followed_by), edits);
         }
     }
 }

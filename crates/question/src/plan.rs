@@ -75,6 +75,11 @@ impl Node {
             },
         }
     }
+
+    /// Whether this holds for it, or for any node below it.
+    pub fn has(&self, holds: &impl Fn(&Self) -> bool) -> bool {
+        holds(self) || self.children().into_iter().any(|it| it.has(holds))
+    }
 }
 
 impl Goal {

@@ -235,6 +235,9 @@ impl LateRecords {
                 _ => self.sign(record),
             };
             self.rows.save(Closed::new(&record, None)).await?;
+            // It is closed now, though this querier's copy may have yet to show that.
+            let behind = || Refusal::unavailable("this querier is catching up: try again");
+            return self.rows.get(id)?.ok_or_else(behind);
         }
         Ok(self.rows.get(id)?.unwrap_or_else(|| json(&LateRecord::open(id))))
     }

@@ -5,7 +5,39 @@ use std::borrow::Cow;
 use super::{Place, STEPS_PER_BYTE_OF_A_FOREIGN_DOMAIN, find_in_any_case};
 use crate::error::Outcome;
 use crate::meter::Meter;
+use crate::plan::Node;
 use crate::spelling::{self, AskedDomain, domain_in_ascii, domain_in_own_alphabet, refang};
+use crate::value::Literal;
+use crate::{Host, Question, marks::may_name_a_domain};
+
+impl Question {
+    /// Whether a verdict may rest on two spellings of a domain being taken for one.
+    pub fn compares_domains(&self) -> bool {
+        let has_literal = |holds: &dyn Fn(&Literal) -> bool| {
+            self.plan.has(&|node| match node {
+                Node::Literal(one) => holds(one),
+                Node::Literals(all) => all.iter().any(holds),
+                _ => false,
+            })
+        };
+        let asks = |holds: fn(&AskedDomain) -> bool| {
+            has_literal(
+                &|it| matches!(it, Literal::Spelled(it) if it.domain.as_ref().is_some_and(holds)),
+            )
+        };
+        let names_one = self.plan.has(&|node| match node {
+            Node::Fact(key) => {
+                !Host::LABELS.iter().any(|it| it.as_bytes() == &**key) && may_name_a_domain(key)
+            }
+            Node::Field(_, key) => may_name_a_domain(key),
+            _ => false,
+        }) || has_literal(
+            &|it| matches!(it, Literal::Text(key) if may_name_a_domain(key.as_bytes())),
+        );
+        self.reads_facts() && asks(|it| it.is_respelled)
+            || names_one && asks(|it| it.is_unusual || it.dotted.matches('.').count() > 2)
+    }
+}
 
 impl AskedDomain {
     /// Whether it is `domain`, or stands at this place in it.
