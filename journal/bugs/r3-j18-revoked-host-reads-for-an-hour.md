@@ -15,3 +15,5 @@
 **Cost.** Up to three more rotations in a day, each with a request from every host.
 
 **What is left.** A fifth waits for up to an hour, since every rotation stays in the registry for good. `a_host_that_is_revoked_after_four_rotations_soon_stops_reading_too` is expected to fail. Hosts that do not fetch the keys still hold a switch up, as is promised, since forcing it would leave them unheard.
+
+**Since then,** [the limit is 24](r4-fifth-revocation-waits.md), and that test passes.
