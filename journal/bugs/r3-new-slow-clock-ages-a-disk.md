@@ -16,4 +16,4 @@
 
 **Still open.** A leader that has read only one other clock since it started takes the later of the two. That happens with three queriers, if one has been down for all that time. Nothing shows which of two clocks is wrong, and the earlier is no safer: while dates are set back, a copy from just before looks newer than its original. `one_fast_clock_moves_nothing_even_if_only_two_have_been_read` is expected to fail.
 
-**Since then,** [the handover](../handover.md) has replaced dates on disks. It says what is left of this, and which tests took the place of these.
+**Since then,** [the handover](../handover.md) has replaced dates on disks. It says what is left of this, and which tests took the place of these. [Nothing expires by one fast clock of two](r4-two-clocks-expire-matches.md) any more.

@@ -74,11 +74,11 @@ pub async fn note_asker(overlay: &Overlay, prompt: &Prompt, asker: String) {
     overlay.tell(move |querier, _, _| querier.note_asker((&expression, terms), &asker)).await;
 }
 
-/// Tells the protocol the time by most queriers' clocks, and returns that.
+/// Tells the protocol the time by most queriers' clocks, and returns the time by which matches expire.
 async fn tell_the_time(ledger: &Ledger, overlay: &Overlay) -> u64 {
-    let now_ms = ledger.agreed_time_ms();
-    overlay.tell(move |querier, _, _| querier.set_agreed_time(now_ms)).await;
-    now_ms
+    let (agreed_ms, passed_ms) = (ledger.agreed_time_ms(), ledger.passed_time_ms());
+    overlay.tell(move |querier, _, _| querier.set_agreed_time(agreed_ms, passed_ms)).await;
+    passed_ms
 }
 
 fn look_up(ledger: &Ledger, now_ms: u64, question: (&str, Terms)) -> (Recalled, Option<Row>) {

@@ -28,12 +28,23 @@ impl Clocks {
         self.readings().insert(id, Reading { unix_ms, at: Instant::now(), own_ms });
     }
 
-    /// The middle one of the clocks, or the later of the middle two.
+    /// The middle one of the clocks, or the later of the middle two. What is dated too early expires too soon.
     pub fn median_ms(&self, own_ms: u64) -> u64 {
+        let all = self.sorted(own_ms);
+        all[all.len() / 2]
+    }
+
+    /// The middle one, or the earlier of the middle two.
+    pub fn low_median_ms(&self, own_ms: u64) -> u64 {
+        let all = self.sorted(own_ms);
+        all[(all.len() - 1) / 2]
+    }
+
+    fn sorted(&self, own_ms: u64) -> Vec<u64> {
         let now = |it: &Reading| it.unix_ms.saturating_add(it.at.elapsed().as_millis() as u64);
         let mut all: Vec<_> = self.readings().values().map(now).chain([own_ms]).collect();
         all.sort_unstable();
-        all[all.len() / 2]
+        all
     }
 
     /// Takes all the clocks that one survey has read.
@@ -67,12 +78,11 @@ mod tests {
     use super::*;
 
     #[test]
-    // Known bug (misleading): journal/bugs/r3-new-slow-clock-ages-a-disk.md
-    #[should_panic(expected = "one clock has moved the time")]
-    fn one_fast_clock_moves_nothing_even_if_only_two_have_been_read() {
+    fn one_wrong_clock_ages_nothing_even_if_only_two_have_been_read() {
         let clocks = Clocks::default();
         clocks.note(2, 3_600_000, 0);
-        assert_eq!(clocks.median_ms(0), 0, "one clock has moved the time");
+        assert_eq!(clocks.low_median_ms(0), 0, "a fast clock has moved the time of expiry");
+        assert!(clocks.median_ms(0) >= 3_600_000, "a slow clock has set dates back");
     }
 
     #[test]

@@ -175,6 +175,11 @@ impl Ledger {
         self.node.clocks.median_ms(self.node.config.unix_ms())
     }
 
+    /// Local. The same for judging what has expired. No single fast clock moves it once two have been read.
+    pub fn passed_time_ms(&self) -> u64 {
+        self.node.clocks.low_median_ms(self.node.config.unix_ms())
+    }
+
     /// One querier's word for a moment that is at most `age` ago, corrected if the clocks together
     /// rule it out.
     pub async fn check_time_ms(&self, claimed_ms: u64, age: Duration, deadline: Instant) -> u64 {

@@ -68,8 +68,7 @@ pub(super) async fn begin(
         ..Token::new(format!("{PERSON}{}", person.name), person.role)
     };
     // By all the queriers' clocks, lest one that is ahead end everybody's sessions.
-    let agreed_ms = ledger.agreed_time_ms() as i64;
-    let stale = stale(newest_first(ledger)?, account, agreed_ms);
+    let stale = stale(newest_first(ledger)?, account, ledger.passed_time_ms() as i64);
 
     let secret = token::generate_session();
     let subject = format!("{} ({})", token.name, token.rights());

@@ -139,9 +139,14 @@ fn a_rewording_is_suspect_though_the_heard_matches_were_cured_and_a_new_host_mat
 #[test]
 fn one_clock_that_is_days_ahead_makes_no_match_expire() {
     const TWO_DAYS_MS: u64 = 48 * 3600 * 1000;
-    for (agreed_ms, status) in [(0, Status::Suspect), (TWO_DAYS_MS, Status::Verified)] {
+    // In the second case only two clocks have been read.
+    for (agreed_ms, passed_ms, status) in [
+        (0, 0, Status::Suspect),
+        (TWO_DAYS_MS, 0, Status::Suspect),
+        (TWO_DAYS_MS, TWO_DAYS_MS, Status::Verified),
+    ] {
         let mut world = hiding(12, 6, 0);
-        world.querier.set_agreed_time(agreed_ms);
+        world.querier.set_agreed_time(agreed_ms, passed_ms);
         world.querier.ask_with(world.now, TWO_DAYS_MS, "n == 77", <_>::default(), BUDGET).unwrap();
         world.wait(3);
         assert_eq!(world.ask("n == 5000").status, status);

@@ -62,8 +62,10 @@ pub struct EarlierMatches {
     /// Least recently asked first.
     pub(super) recent: VecDeque<Arc<Asked>>,
     pub(super) older: OlderMatches,
-    /// A recent time by most queriers' clocks, so that one wrong clock makes nothing expire.
+    /// A recent time by most queriers' clocks, so that one wrong clock misdates nothing.
     pub(super) agreed_ms: Option<u64>,
+    /// One that most of them have passed, so that one wrong clock makes nothing expire.
+    pub(super) passed_ms: Option<u64>,
 }
 
 /// What is remembered of one question. The ledger holds it as postcard.
@@ -339,7 +341,8 @@ impl EarlierMatches {
             };
             self.recent.push_back(Arc::new(asked));
         }
-        let is_current = |asked: &Arc<Asked>| unix_ms.saturating_sub(asked.unix_ms) < REMEMBERED_MS;
+        let passed_ms = self.passed_ms.map_or(unix_ms, |it| unix_ms.min(it + CLOCK_SLACK_MS));
+        let is_current = |asked: &Arc<Asked>| asked.is_current(passed_ms);
         self.recent.retain(is_current);
         self.older.expire(is_current);
         self.make_room();

@@ -15,9 +15,9 @@ impl Querier {
         &self.earlier
     }
 
-    /// Takes the Unix time by most queriers' clocks. Call it every few seconds.
-    pub fn set_agreed_time(&mut self, unix_ms: u64) {
-        self.earlier.agreed_ms = Some(unix_ms);
+    /// Takes the Unix time by most queriers' clocks, and one that most have passed. Call it every few seconds.
+    pub fn set_agreed_time(&mut self, agreed_ms: u64, passed_ms: u64) {
+        (self.earlier.agreed_ms, self.earlier.passed_ms) = (Some(agreed_ms), Some(passed_ms));
     }
 
     /// Takes the matches of a late record, whose question was asked at `unix_ms`.
