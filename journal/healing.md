@@ -47,7 +47,7 @@ Zones and extra paths are extensions of the registry's bytes, so earlier registr
 
 The first design dated each new link in the registry. That was dropped: the replay does the same job, and the dates gave every fleet that had moved a store a registry that earlier releases cannot read. Now only a fleet with zones or extra paths has one.
 
-A dropper that answers no pings is therefore never named. It is shown as down, and gone round.
+A dropper that answers no pings is therefore shown as down, and gone round. It is named too only [if it brings receipts](bugs/r4-dropper-that-answers-no-pings.md).
 
 ## Reasons
 

@@ -13,3 +13,5 @@
 **Test.** `a_querier_that_starts_just_after_a_move_does_not_name_the_new_relay` and the test after it, in `crates/protocol/tests/fleet/wrongly_named.rs`.
 
 **Cost.** A dropper can put off its naming by one check-in period a day. A querier that starts within a period of a snapshot names none for lost witnesses until that period is over. An honest relay that moves twice in a day is still named the second time.
+
+**Since then,** [a working relay is excused every move](r4-relay-named-after-a-second-move.md).

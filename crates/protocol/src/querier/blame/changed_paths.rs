@@ -2,9 +2,14 @@
 //! know its new address.
 //!
 //! Hosts open the links to their relays, and may learn of a change only at their next check-in. A relay
-//! cannot change a store's relays, and its address is excused once a day. So a dropper cannot renew the wait.
+//! cannot change a store's relays, and one that has brought nothing since its last move is not excused
+//! another. So a dropper cannot renew the wait.
 
-use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+    time::Duration,
+};
 
 use tallyproof_registry::{Registry, RelayId, StoreId};
 
@@ -12,9 +17,6 @@ use crate::{Time, crowd_delay};
 
 /// A host that has learnt of a relay may need this long to link to it.
 const LINKED_WITHIN: Duration = Duration::from_secs(15);
-
-/// Versions are numbered by the second.
-const VERSIONS_PER_DAY: u32 = 24 * 3600;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Change {
@@ -29,8 +31,8 @@ pub struct PathChanges {
     /// As of the last version, each store's relays and each relay's address.
     stores: Vec<Vec<RelayId>>,
     addresses: Vec<SocketAddr>,
-    /// Each with its version, and how much longer hosts may not know of it.
-    found: Vec<(Change, u32, Duration)>,
+    /// Each with how much longer hosts may not know of it.
+    found: Vec<(Change, Duration)>,
 }
 
 impl PathChanges {
@@ -76,7 +78,7 @@ impl PathChanges {
         };
         let period = Duration::from_secs(registry.settings.check_in_s.into());
         let wait = (period + LINKED_WITHIN + crowd_delay(seats)).saturating_sub(age);
-        self.found.push((change, registry.version, wait));
+        self.found.push((change, wait));
     }
 }
 
@@ -85,26 +87,37 @@ pub struct ChangedPaths {
     /// The changes whose wait has yet to start, and how long it is.
     undated: BTreeMap<Change, Duration>,
     settled_at: BTreeMap<Change, Time>,
-    /// The version of each relay's last move that was excused.
-    moved_in: BTreeMap<RelayId, u32>,
+    /// The relays that have brought no witness since they moved, and those of them that were asked for one.
+    untried: BTreeSet<RelayId>,
+    failing: BTreeSet<RelayId>,
 }
 
 impl ChangedPaths {
     /// Returns the relays whose change of address is excused.
     pub fn note(&mut self, changes: PathChanges) -> Vec<RelayId> {
         let mut moved = Vec::new();
-        for (change, version, wait) in changes.found {
+        for (change, wait) in changes.found {
             if let Change::Address(relay) = change {
-                let is_recent = |&last: &u32| version.saturating_sub(last) < VERSIONS_PER_DAY;
-                if self.moved_in.get(&relay).is_some_and(is_recent) {
+                if self.failing.contains(&relay) {
                     continue;
                 }
-                self.moved_in.insert(relay, version);
+                self.untried.insert(relay);
                 moved.push(relay);
             }
             self.undated.extend((!wait.is_zero()).then_some((change, wait)));
         }
         moved
+    }
+
+    /// Forgets the moves of the relays that have just brought a witness.
+    pub fn note_working(&mut self, works: impl Fn(RelayId) -> bool) {
+        self.untried.retain(|&it| !works(it));
+        self.failing.retain(|&it| !works(it));
+    }
+
+    /// Takes a relay that has not brought a witness which others have.
+    pub fn note_failure(&mut self, relay: RelayId) {
+        self.failing.extend(self.untried.take(&relay));
     }
 
     /// Starts the wait for the changes that have been noted since the last call.

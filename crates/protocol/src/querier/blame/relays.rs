@@ -2,13 +2,14 @@
 //!
 //! A witness that arrives over one route proves that its agent replies. The querier then asks the
 //! host's other routes for it, for as long as any outage lasts. Dropping cannot be proven, and only
-//! its pongs tell a dropper from a dead relay. A store that is silent altogether says nothing of its relays.
+//! its pongs or receipts tell a dropper from a dead relay. A store that is silent altogether says nothing of its relays.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
+use rustc_hash::FxHashSet;
 use tallyproof_registry::{AgentId, Registry, RelayId};
 use tallyproof_sketch::Proof;
 
@@ -43,6 +44,8 @@ pub struct Crossings<'a> {
     pub first_ping: u64,
     /// By relay.
     pub crossed: &'a [bool],
+    /// The routes that have brought receipts, on the word of the relays above each.
+    pub carriers: &'a FxHashSet<Route>,
 }
 
 impl Crossings<'_> {
@@ -89,23 +92,33 @@ struct Suspicion {
     updated_at: Time,
     /// The latest ping when a failure was last counted or excused.
     ping: u64,
+    counted_at: Time,
+    /// The relays above it on every route by which it has brought receipts since. Any could have made that up.
+    vouchers: Option<Vec<RelayId>>,
     excuses: u8,
 }
 
 impl Suspicion {
     /// The failure that would get the relay named counts only if it was running meanwhile, and so were
     /// the relays `below` it on some route that failed.
-    fn count_failure(&mut self, relay: RelayId, below: &[&[RelayId]], pings: &Pings) {
+    fn count_failure(&mut self, now: Time, relay: RelayId, below: &[&[RelayId]], pings: &Pings) {
         let has_run = |&it: &RelayId| pings.attendance_since(it, self.ping) == Attendance::Running;
         let is_decisive =
             self.hosts.len() >= FAILURES_TO_NAME && below.iter().any(|it| it.iter().all(has_run));
-        match pings.attendance_since(relay, self.ping) {
+        let has_brought_receipts = self.vouchers.as_ref().is_some_and(Vec::is_empty);
+        let attendance = match pings.attendance_since(relay, self.ping) {
+            Attendance::Absent if has_brought_receipts && pings.is_silent(relay) => {
+                Attendance::Resumed
+            }
+            attendance => attendance,
+        };
+        match attendance {
             _ if !self.is_nearly_named() => self.sweeps += 1,
             Attendance::Absent => return,
             Attendance::Resumed if self.excuses < EXCUSES => self.excuses += 1,
             _ => self.sweeps += usize::from(is_decisive),
         }
-        self.ping = pings.latest();
+        (self.ping, self.counted_at, self.vouchers) = (pings.latest(), now, None);
     }
 
     fn is_nearly_named(&self) -> bool {
@@ -136,25 +149,39 @@ impl Droppers {
         now: Time,
         (sweep, witnessed): (Crossings<'_>, impl Iterator<Item = (usize, Vec<AgentId>)>),
         quarantined: &BTreeMap<RelayId, Proof>,
-        changed: &ChangedPaths,
+        changed: &mut ChangedPaths,
         pings: &Pings,
     ) {
         let topology = sweep.topology;
         let works = |relay: RelayId| sweep.has_crossed(relay);
         self.clear(now, sweep, pings);
+        changed.note_working(works);
         let mut failed = BTreeMap::<_, Vec<_>>::new();
         for (part, hosts) in witnessed {
             let is_open = |route: &&Route| !route.iter().any(|it| quarantined.contains_key(it));
             let store = topology.parts[part].id.store;
-            let is_settled = |route: &&Route| {
-                route.last().is_some_and(|&it| changed.is_settled(sweep.started_at, store, it))
-                    && !pings.has_faltered(route[0], sweep.first_ping)
-            };
-            for route in topology.routes(part).iter().filter(is_open).filter(is_settled) {
+            for route in topology.routes(part).iter().filter(is_open) {
                 let Some(at) = route.iter().position(|&relay| !works(relay)) else { continue };
+                changed.note_failure(route[at]);
+                if !changed.is_settled(sweep.started_at, store, route[route.len() - 1])
+                    || pings.has_faltered(route[0], sweep.first_ping)
+                {
+                    continue;
+                }
                 let suspicion = self.suspicions.entry(route[at]).or_insert_with(|| {
                     let (above, hosts) = (route[..at].to_vec(), BTreeSet::new());
-                    Suspicion { sweeps: 0, above, hosts, updated_at: now, ping: 0, excuses: 0 }
+                    let (sweeps, ping, vouchers, excuses) = Default::default();
+                    let (updated_at, counted_at) = (now, now);
+                    Suspicion {
+                        sweeps,
+                        above,
+                        hosts,
+                        updated_at,
+                        ping,
+                        counted_at,
+                        vouchers,
+                        excuses,
+                    }
                 });
                 failed.entry(route[at]).or_default().push(&route[at + 1..]);
                 suspicion.above.retain(|it| route.contains(it));
@@ -164,11 +191,20 @@ impl Droppers {
                 suspicion.updated_at = now;
             }
         }
+        for route in sweep.carriers {
+            for (at, relay) in route.iter().enumerate() {
+                let suspicion = self.suspicions.get_mut(relay);
+                if let Some(it) = suspicion.filter(|it| it.counted_at <= sweep.started_at) {
+                    let above = &route[..at];
+                    it.vouchers.get_or_insert_with(|| above.into()).retain(|it| above.contains(it));
+                }
+            }
+        }
         self.awaited.clear();
         for (&relay, suspicion) in &mut self.suspicions {
             let below = failed.remove(&relay).unwrap_or_default();
             if !below.is_empty() {
-                suspicion.count_failure(relay, &below, pings);
+                suspicion.count_failure(now, relay, &below, pings);
             }
             if suspicion.is_nearly_named() && !pings.is_silent(relay) {
                 let relays = below.into_iter().flatten().chain([&relay]);

@@ -41,6 +41,7 @@ impl OpenSweep {
             Way::Relayed(arrival) => {
                 let seats = new.seats | (arrival.aggregate.seats & self.receipts.bypassed[part]);
                 self.hear(arrival, (part, seats), fleet);
+                self.reports.carriers.insert(arrival.route.clone());
                 (seats, Seats::default())
             }
             // The flow goes on finding out whether its relays bring the others.

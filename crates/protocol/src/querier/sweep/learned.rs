@@ -34,7 +34,8 @@ impl OpenSweep {
 
     pub fn crossings(&self) -> Crossings<'_> {
         let (topology, crossed) = (&*self.receipts.topology, &*self.reports.crossed);
-        Crossings { topology, started_at: self.started_at, first_ping: self.first_ping, crossed }
+        let Self { started_at, first_ping, .. } = *self;
+        Crossings { topology, started_at, first_ping, crossed, carriers: &self.reports.carriers }
     }
 
     /// Call it before the sweep is dropped.

@@ -77,6 +77,8 @@ pub struct Reports {
     examined: BTreeMap<(RelayId, usize), BTreeSet<Route>>,
     /// By relay, whether it has brought a valid witness.
     pub(super) crossed: Vec<bool>,
+    /// The routes that have brought valid receipts.
+    pub(super) carriers: FxHashSet<Route>,
 }
 
 impl Reports {
@@ -94,6 +96,7 @@ impl Reports {
             bars_strangers,
             examined,
             crossed: vec![false; registry.relays.len()],
+            carriers: FxHashSet::default(),
         }
     }
 
