@@ -15,3 +15,5 @@
 **Cost.** Up to 10 bytes for each remembered question. One pair of tokens in 1,024 has the same mark.
 
 **Still open.** An outbreak that only the flooding token has asked about is still pushed out, as `an_outbreak_outlasts_the_flood_of_its_own_token` shows. It is one of that flood's questions, and bounded memory cannot keep them all.
+
+**Why no fix is possible.** Whichever questions a full memory drops, the flooding token can make the outbreak one of them. If the oldest stay, it floods first. If the largest stay, it floods with larger ones. A bit for each host that has ever matched would be set for all by the same flood, and every crash would then be `suspect`. The loss is not silent: the same words find the question again on disk, and other answers that lack a host have the doubt `matches_forgotten`.

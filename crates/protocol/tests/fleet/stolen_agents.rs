@@ -4,7 +4,7 @@ use std::{cell::Cell, rc::Rc, time::Duration};
 
 use tallyproof_protocol::wire::{Aggregate, Content, FromAgent, Kind};
 use tallyproof_registry::{Bytes, RelayId};
-use tallyproof_sketch::{Receipt, Witness};
+use tallyproof_sketch::{Receipt, Status, Witness};
 
 use crate::{
     interception::{datagram, matching_witness, reply, report},
@@ -137,4 +137,52 @@ fn two_agents_many_witnesses_slow_their_small_store_by_half_at_worst() {
             time_after_witness_echoes(world, stolen, lie_ms)
         });
     assert!(one < usual * 11 / 10 && two < usual * 3 / 2, "{usual:?}, {one:?}, {two:?}");
+}
+
+/// So whatever a querier does about the first, it does to the second.
+#[test]
+fn a_stolen_agent_that_never_signs_gets_the_same_answers_as_a_match_whose_witnesses_are_dropped() {
+    let [stolen, honest] = [true, false].map(|is_stolen| {
+        let mut world = fleet(6);
+        let host = world.agent_port(7);
+        if is_stolen {
+            world.claim_and_never_sign(7);
+        } else {
+            world.set_fact(7..8, 99_999);
+            world.drop_if(move |sent| {
+                let message = sent.message(Kind::FromAgent);
+                sent.from == host && matches!(message, Some(FromAgent::Witness { .. }))
+            });
+        }
+        let answers = (0..6).map(|n| world.ask(&format!("n > {}", 90_000 + n)));
+        Vec::from_iter(answers.map(|it| (it.status, it.count, it.interval, it.withheld_hosts)))
+    });
+    assert_eq!(stolen, honest);
+    assert!(honest.iter().all(|it| it.1 == Some(1) && it.3 == ["h7"]), "{honest:?}");
+}
+
+#[test]
+// Known bug (degraded): journal/bugs/r4-one-stolen-agent-spoils-answers.md
+#[should_panic(expected = "it still spoils them")]
+fn a_stolen_agent_that_never_signs_soon_stops_making_small_counts_suspect() {
+    let mut world = fleet(6);
+    world.claim_and_never_sign(7);
+    let last = (0..12).map(|n| world.ask(&format!("n < 3 || n == -{n}"))).last().unwrap();
+    assert_eq!(last.status, Status::Verified, "it still spoils them");
+}
+
+#[test]
+// Known bug (degraded): journal/bugs/r4-one-stolen-agent-spoils-answers.md
+#[should_panic(expected = "it still holds them")]
+fn an_agent_that_is_always_late_soon_stops_holding_answers() {
+    let mut world = fleet(7);
+    world.warm_up();
+    let stolen = world.agent_port(0);
+    world.hold_back(move |it| it == stolen, 2300);
+    let wait = |_| {
+        world.wait(3);
+        world.time("n > 0 && n <= 100", 100)
+    };
+    let last = (0..12).map(wait).last().unwrap();
+    assert!(last < ms(1500), "it still holds them, for {last:?}");
 }
