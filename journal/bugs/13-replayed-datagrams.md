@@ -19,3 +19,5 @@ A counter in the hello would have failed for a restored disk. Charging for each 
 **Checked.** Four checks by others replayed every kind of datagram at every node, and found more ways in: short runs, recorded or well-timed replies, and costly sweeps that an agent had missed. All are fixed, and have tests. Real agents and relays of 0.2.0 beside new ones gave right answers through nineteen steps of restarting, upgrading and going back. A fifth attacked the terms. They are signed, so a relay can only replay one. But a restore could lower the term and leave the registry's version as it was, and recordings then outranked the present. `a_restore_that_loses_no_version_of_the_registry_publishes_one_too` shows the mend. Somebody else restored eight times, also with the relays down, from the backup of a restored ledger, and with the restoring querier killed as it started. Each gave one new version within a second of the queriers' being ready, and a plain restart gave none. `orders_of_a_term_that_a_restore_lost_..._of_the_same_registry` is expected to fail, for the time until that version is in force, and its twin shows that the version ends it. By reading, a recording of a follower's trial can also shield the leader's own ended sweeps, once, for 6 s. Simulated queriers sent no term, and now do.
 
 **Still open.** Replays can leave hosts unheard while their agent, their relays or the leader are of 0.2.0. Recorded sweeps of that release, or of a term that was lost when every querier's disk was rolled back, count as current until the registry next changes, at relays that have no record of them. After a restore, that lasts only until the version that it publishes is in force. The hosts are listed as unheard.
+
+**Since then,** [a lost term keeps out no sweep](r4-lost-term-outranks-the-present.md), and that test passes.

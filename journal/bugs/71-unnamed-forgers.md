@@ -11,7 +11,7 @@ The querier looks at one report for each route, and no decoy can take that turn.
 A relay reports only the seats that it was asked for, and a seat keeps its host. So a report of an unknown host, like one that is too long, counts against its maker at once. A relay that only passed it on may be ahead of the querier, and is blamed only if the host is still unknown after a sync with the ledger.
 A first attempt named only top relays. A second passed up one rejected report of each child, which a forger could spend on a harmless one.
 
-**Test.** `crates/protocol/tests/fleet/forgers.rs`, which has the decoys, and also shows that one relay cannot get its children or its parent named. `relays_that_are_ahead_of_the_querier_are_not_named_for_a_new_host` guards the honest ones. `a_relay_that_forges_only_after_using_up_its_quota_is_named` is expected to fail, as are the two `..._that_the_queriers_forgot...`.
+**Test.** `crates/protocol/tests/fleet/forgers.rs`, which has the decoys, and also shows that one relay cannot get its children or its parent named. `relays_that_are_ahead_of_the_querier_are_not_named_for_a_new_host` guards the honest ones.
 
 **Cost.** A new kind of reply, which travels in datagrams of its own since relays of 0.2.0 drop it. Evidence gains `suspected_forgers` when there are any, and `verify` of 0.2.0 refuses that evidence. Two hostile parents can now get an honest relay named as an unproven forger, as they already could as a dropper.
 
@@ -20,4 +20,4 @@ After a restore, a relay with an old view passes on a report of a forgotten host
 
 **Checked.** One check found that a relay with a stolen agent could get its honest parent named, while that parent had another version of the registry than those above it. That is fixed. Another took out each of the rules for unknown hosts in turn, and each has a test that then fails. It found that after a restore, an honest top relay with an old view was named for passing on a child's report of a forgotten host, if the querier had run for 90 s. That rule is now off in a restored ledger, which `crates/tallyproof/tests/fleet/forgers.rs` shows with real queriers. A third played two ways to frame a relay that had only been read. Both work, and neither convicts it.
 
-**Still open.** A fix for unknown hosts was possible after all. [Its entry](r3-k32-invented-host-names-nobody.md) says what is left.
+**Since then,** fixes were found after all, for [unknown hosts](r3-k32-invented-host-names-nobody.md), [the quota](r4-forgery-beyond-the-quota.md) and [forgotten agents](r4-forgotten-agent-frames-its-relay.md).

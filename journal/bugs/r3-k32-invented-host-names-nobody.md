@@ -18,3 +18,5 @@
 
 - A forgery beyond a child's quota is dropped unread, and reaches no querier. Reading a sample of the excess was weighed and not built: the forger chooses how many true reports surround each false one, and so makes the chance as small as it likes.
 - A relay with a lost version, whose seat and ID have gone to another host, reports a forgotten, stolen agent under a key that the querier lacks. That is a report with a false signature, as from a forger who does not sign, and the relay is named as unproven.
+
+**Since then,** both have had a fix: [the first](r4-forgery-beyond-the-quota.md) and [the second](r4-forgotten-agent-frames-its-relay.md).

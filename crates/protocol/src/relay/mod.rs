@@ -4,6 +4,7 @@
 mod budget;
 mod departed;
 mod elsewhere;
+mod excess;
 mod job;
 mod loss;
 mod neighbours;
@@ -13,9 +14,10 @@ mod stores;
 mod sweep;
 mod teams;
 mod texts;
+mod turns;
 mod witnesses;
 
-use std::{cmp::Reverse, collections::VecDeque, net::SocketAddr};
+use std::{collections::VecDeque, net::SocketAddr};
 
 use tallyproof_registry::{AgentId, RelayId, RelayView, SecretKey};
 use tallyproof_sketch::Serial;
@@ -33,6 +35,7 @@ use self::{
     neighbours::{Above, Neighbours},
     stores::{Hello, Stores},
     sweep::RelayedSweep,
+    turns::Turns,
 };
 use crate::{
     Node, Outbox, Time,
@@ -41,8 +44,8 @@ use crate::{
     replay_window::{ReplayWindow, is_same_run, least_needed},
     tuning::TUNING,
     wire::{
-        Announcement, Down, Frame, FromAgent, Kind, Order, PartId, Pong, SignedSweep, SweepId, Up,
-        fits,
+        Announcement, Down, Frame, FromAgent, Kind, Occupant, Order, PartId, Pong, SignedSweep,
+        SweepId, Up, Work, fits,
     },
 };
 
@@ -78,6 +81,7 @@ pub struct Relay {
     seen: ReplayWindow,
     /// The sweep that a host answered last. Recordings of other runs cast no doubt on its run.
     last_answered: Option<Serial>,
+    turns: Turns,
     /// The newest versions of the registry that a querier has announced, and has used in a sweep.
     announced_version: u32,
     used_version: u32,
@@ -107,6 +111,7 @@ impl Relay {
             listening: VecDeque::new(),
             seen: ReplayWindow::default(),
             last_answered: None,
+            turns: Turns::default(),
             announced_version: 0,
             used_version: 0,
             has_new_keys: false,
@@ -317,7 +322,11 @@ impl Relay {
     fn mark_past(&mut self) -> Option<()> {
         let newest = self.sweeps.iter().max_by_key(|it| it.rank())?;
         let past = Vec::from_iter(self.sweeps.iter().map(|it| it.is_over_by(newest)));
-        self.sweeps.iter_mut().zip(past).for_each(|(it, is_past)| it.is_past = is_past);
+        let latest = self.sweeps.back()?.signed.clone();
+        for (it, is_past) in self.sweeps.iter_mut().zip(past) {
+            it.is_past = is_past;
+            it.has_ended |= it.has_ended_by(&latest);
+        }
         Some(())
     }
 
@@ -353,9 +362,9 @@ impl Relay {
     /// Brings the part's job up to date. The querier still lacks what the order lists, so whatever
     /// the job has of that goes up again, over the order's route.
     fn carry_out(&mut self, now: Time, at: usize, order: Order) -> Option<()> {
-        let (sweep, Order { route, task, .. }) = (&mut self.sweeps[at], order);
+        let (sweep, Order { route, mut task, more, .. }) = (&mut self.sweeps[at], order);
         if task.takeovers() > sweep.takeovers {
-            (sweep.takeovers, sweep.is_past) = (task.takeovers(), false);
+            (sweep.takeovers, sweep.is_past, sweep.has_ended) = (task.takeovers(), false, false);
         }
         if task.round == 0 {
             self.supply.give_way(now, task.part.store);
@@ -364,6 +373,16 @@ impl Relay {
         let draw = || teams::draw(now, sweep.signed.id(), self.stores.parts_of(store));
         let teams = sweep.teams.entry(store).or_insert_with(draw);
         let (part, budget) = self.stores.part(task.part)?;
+        if let Work::Witnesses(requests) = &mut task.work
+            && let Some(occupants) = more.get::<Vec<Occupant>>(Order::OCCUPANTS)
+        {
+            let known = |seat| {
+                let agent = part.link(seat)?.agent;
+                Some(Occupant::new(agent, &self.view.agent_key(agent)?))
+            };
+            let mut occupants = occupants.into_iter();
+            requests.retain(|it| occupants.next() == known(it.0));
+        }
         let cx = Context {
             now,
             relay: self.view.relay,
@@ -400,7 +419,7 @@ impl Relay {
         let id = frame.peek()?;
         let sweep =
             self.listening.iter_mut().chain(&mut self.sweeps).rfind(|it| it.signed.id() == id)?;
-        (sweep.has_quota(child) && !sweep.seen.contains(&frame.mac)).then_some(())?;
+        (sweep.has_ordered(child) && !sweep.seen.contains(&frame.mac)).then_some(())?;
         let Up { replies, .. } = link.key.open(frame)?;
         link.last_mac = frame.mac;
         let version = sweep.signed.sweep.registry_version;
@@ -546,11 +565,8 @@ impl Node for Relay {
                 .chain(&mut self.listening)
                 .filter(|it| is_due(it.jobs_at) || is_due(it.send_at)),
         );
-        // Those that may be recordings go last, and take turns, so that a real one is soon answered.
-        due.sort_by_key(|it| {
-            let turn = (it.requests, Reverse(it.signed.sweep.serial.number));
-            (it.is_past, it.is_doubted.then_some(turn))
-        });
+        due.sort_by_cached_key(|it| self.turns.place(it));
+        self.turns.begin();
         for sweep in due {
             let (mut replies, before) = (Vec::new(), out.iter().len());
             sweep.jobs.retain_mut(|job| {
@@ -565,7 +581,7 @@ impl Node for Relay {
                 );
                 true
             });
-            sweep.requests += out.iter().len() - before;
+            self.turns.note(sweep, out.iter().len() - before);
             sweep.report(now, relay, replies);
             sweep.set_timer();
             if is_due(sweep.send_at) {

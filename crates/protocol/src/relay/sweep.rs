@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, HashSet};
 
 use tallyproof_registry::{RelayId, RelayView, StoreId, verify_each};
-use tallyproof_sketch::{PerWitness, Report};
+use tallyproof_sketch::{Digest, PerWitness, Report};
 
 use super::{
+    excess::Excess,
     job::Job,
     neighbours::{Above, Link, Neighbours},
     teams::Team,
@@ -39,8 +40,10 @@ pub struct RelayedSweep {
     pub is_answered: bool,
     /// Whether it followed so many unanswered sweeps that it may be a recording.
     pub is_doubted: bool,
-    /// Whether a newer sweep shows that it is over. It then gets only what is left.
+    /// Whether the sweep of highest rank says that it is over. It then asks only as repeats do.
     pub is_past: bool,
+    /// Whether a later sweep of its own run does, which no restore can make untrue.
+    pub has_ended: bool,
     /// How many its jobs have sent to hosts.
     pub requests: usize,
     /// The MACs of the orders accepted from each parent. `seen` has the MACs of the children's
@@ -69,6 +72,7 @@ struct Quota {
     replies: usize,
     /// Each report costs a signature check, so reports have a quota of their own.
     reports: usize,
+    excess: Excess,
 }
 
 impl RelayedSweep {
@@ -76,6 +80,7 @@ impl RelayedSweep {
         let (jobs, orders, seen, verified, rejected, quotas, replies) = Default::default();
         Self {
             is_past: false,
+            has_ended: false,
             pages_at: BTreeMap::new(),
             sweeper: (first_sweeper(&signed), 0),
             takeovers: 0,
@@ -106,12 +111,16 @@ impl RelayedSweep {
 
     /// Whether this had ended before `newest` began, or else is of a deposed sweeper, and was not resumed.
     pub fn is_over_by(&self, newest: &Self) -> bool {
-        let (own, newest) = (&self.signed.sweep, &newest.signed.sweep);
-        let behind = newest.serial.number.saturating_sub(own.serial.number);
-        let has_ended = behind > newest.open_behind.into();
-        own.term.saturating_add(self.takeovers.into()) < newest.term
-            || own.term > newest.term
-            || (has_ended && is_same_run(own.serial, newest.serial))
+        let (own, newest) = (&self.signed.sweep, &newest.signed);
+        own.term.saturating_add(self.takeovers.into()) < newest.sweep.term
+            || own.term > newest.sweep.term
+            || self.has_ended_by(newest)
+    }
+
+    pub fn has_ended_by(&self, later: &SignedSweep) -> bool {
+        let (own, later) = (self.signed.sweep.serial, &later.sweep);
+        is_same_run(own, later.serial)
+            && later.serial.number.saturating_sub(own.number) > later.open_behind.into()
     }
 
     /// Whose orders these count as. A successor's count as the first sweeper's, and end those of all before it.
@@ -198,13 +207,13 @@ impl RelayedSweep {
         Some(())
     }
 
-    pub fn has_quota(&self, child: RelayId) -> bool {
+    pub fn has_ordered(&self, child: RelayId) -> bool {
         let all = (child, Above::Querier(0))..=(child, Above::Parent(u32::MAX));
-        self.quotas.range(all).any(|(_, quota)| quota.replies > 0)
+        self.quotas.range(all).next().is_some()
     }
 
-    /// Queues a child's replies, except those that are over its quota or have a wrong route.
-    /// Returns whether there were any.
+    /// Queues a child's replies, except those that have a wrong route, or are over its quota and show no
+    /// forgery. Returns whether there were any.
     ///
     /// A report must carry the signature of the relay that made it. An invalid witness in the
     /// report then convicts that relay, and not the relays that forwarded it. Any other report goes
@@ -217,7 +226,7 @@ impl RelayedSweep {
         view: &RelayView,
     ) -> bool {
         self.pages_at.entry(child).and_modify(|it| *it = Time::NEVER);
-        replies.retain(|reply| self.admit(child, reply, view.relay).is_some());
+        replies.retain(|reply| self.admit(child, reply, view).is_some());
         let is_verified = |verified: &HashSet<_>, reply: &Reply| match &reply.content {
             Content::Receipts { .. } | Content::Rejected { .. } | Content::Text { .. } => true,
             Content::Witnesses { query, report } => verified.contains(&fingerprint(query, report)),
@@ -225,8 +234,7 @@ impl RelayedSweep {
         let claim = |reply: &Reply| {
             let Content::Witnesses { query, report } = &reply.content else { return None };
             self.signed.extent().is_none_or(|it| it.covers(report)).then_some(())?;
-            (query.later.len() < WITNESSES_PER_REPORT).then_some(())?;
-            let digest = query.try_map(|it| Some(self.signed.query(it)?.digest()))?;
+            let digest = digests(query, &self.signed)?;
             let text = report.signed_bytes(&digest, |it| view.agent_key(it))?;
             let claim = (view.relay_key(report.relay)?, text, report.signature);
             Some((fingerprint(query, report), claim))
@@ -256,18 +264,27 @@ impl RelayedSweep {
     }
 
     /// Charges a reply to the child's quota, and checks its route.
-    fn admit(&mut self, child: RelayId, reply: &Reply, own: RelayId) -> Option<()> {
-        let quota = self.quotas.get_mut(&(child, self.above(own, &reply.route)?))?;
-        quota.replies = quota.replies.checked_sub(1)?;
-        reply.route.windows(2).any(|hop| hop == [own, child]).then_some(())?;
-        if !matches!(reply.content, Content::Receipts { .. } | Content::Text { .. }) {
-            quota.reports = quota.reports.checked_sub(1)?;
-        }
+    fn admit(&mut self, child: RelayId, reply: &Reply, view: &RelayView) -> Option<()> {
+        let quota = self.quotas.get_mut(&(child, self.above(view.relay, &reply.route)?))?;
+        let spend = |left: &mut usize| left.checked_sub(1).map(|it| *left = it).is_some();
+        let is_within = spend(&mut quota.replies);
+        reply.route.windows(2).any(|hop| hop == [view.relay, child]).then_some(())?;
         match &reply.content {
-            Content::Receipts { .. } | Content::Text { .. } => true,
-            Content::Witnesses { report, .. } => reply.route.last() == Some(&report.relay),
-            // No relay rejects a report of its own.
-            Content::Rejected { .. } => reply.route.last() != Some(&child),
+            Content::Receipts { .. } | Content::Text { .. } => is_within,
+            Content::Witnesses { query, report } => {
+                (reply.route.last() == Some(&report.relay)).then_some(())?;
+                is_within && spend(&mut quota.reports) || {
+                    let id = Some(fingerprint(query, report))
+                        .filter(|it| !self.verified.contains(it))?;
+                    let digest = digests(query, &self.signed)?;
+                    quota.excess.passes_forgery((query, &digest), (report, id), view)
+                }
+            }
+            Content::Rejected { .. } => {
+                // No relay rejects a report of its own.
+                (reply.route.last() != Some(&child)).then_some(())?;
+                is_within && spend(&mut quota.reports) || quota.excess.passes_rejection()
+            }
         }
         .then_some(())
     }
@@ -329,6 +346,12 @@ impl Quota {
         self.reports += 2 * witnesses + 1;
         self.replies += 2 * (receipts + witnesses) + 1;
     }
+}
+
+/// `None` if one of the queries is not in the sweep, or there are more than a report has witnesses.
+fn digests(query: &PerWitness<u8>, sweep: &SignedSweep) -> Option<PerWitness<Digest>> {
+    (query.later.len() < WITNESSES_PER_REPORT).then_some(())?;
+    query.try_map(|it| Some(sweep.query(it)?.digest()))
 }
 
 fn fingerprint(query: &PerWitness<u8>, report: &Report) -> blake3::Hash {

@@ -5,7 +5,7 @@ use std::{borrow::Cow, ops::Range};
 use arrayvec::ArrayVec;
 use constant_time_eq::constant_time_eq;
 use serde::{Deserialize, Serialize};
-use tallyproof_registry::{Bytes, FleetKeys, PublicKey, RelayId, SecretKey, Signature};
+use tallyproof_registry::{AgentId, Bytes, FleetKeys, PublicKey, RelayId, SecretKey, Signature};
 use tallyproof_sketch::{Digest, PerWitness, QueryMask, Receipt, Report, Seal, Token, Witness};
 
 use super::{
@@ -449,7 +449,22 @@ impl KeyVersions {
     }
 }
 
+/// Says which host the querier has in a seat. A restore can give the seat to another, and a relay that
+/// has yet to hear of that would sign for the wrong one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Occupant([u8; 2]);
+
+impl Occupant {
+    pub fn new(agent: AgentId, key: &PublicKey) -> Self {
+        let [first, second, ..] = agent.0.to_le_bytes();
+        Self([key.0.0[0] ^ first, key.0.0[1] ^ second])
+    }
+}
+
 impl Order {
+    /// The extension with the [`Occupant`] of each seat that is to testify.
+    pub const OCCUPANTS: u8 = 1;
+
     pub fn new(key: &LinkKey, sweep: &Digest, route: Route, task: Task) -> Self {
         let unsigned = Self { route, task, mac: Mac::default(), pass: None, more: More::default() };
         Self { mac: unsigned.mac_under(key, sweep), ..unsigned }

@@ -26,8 +26,9 @@ pub use frame::{
 };
 pub use messages::{
     Announcement, Content, Down, Freshness, FromAgent, Greeting, KeyVersions, MAX_COPIES, Method,
-    Order, Poll, Pong, Readings, Reply, Request, Route, Stamp, StandIn, Task, ToAgent, ToCollector,
-    Turn, Up, WITNESSES_PER_REPORT, WitnessRequest, Work, split_requests, witnesses_per_report,
+    Occupant, Order, Poll, Pong, Readings, Reply, Request, Route, Stamp, StandIn, Task, ToAgent,
+    ToCollector, Turn, Up, WITNESSES_PER_REPORT, WitnessRequest, Work, split_requests,
+    witnesses_per_report,
 };
 pub use moved::MovedStore;
 pub use pages::{BriefImprint, Hashes, Imprint, Page, Pages, Text, Unbound};

@@ -3,13 +3,15 @@
 use std::collections::BTreeSet;
 
 use tallyproof_protocol::Relay;
-use tallyproof_protocol::wire::{Content, FromAgent, Kind, Reply, Stamp, Up, WITNESSES_PER_REPORT};
+use tallyproof_protocol::wire::{
+    Content, FromAgent, Kind, Reply, Route, Stamp, Up, WITNESSES_PER_REPORT,
+};
 use tallyproof_registry::{AgentId, Bytes, Edit, Registry, RelayId, RelayViews, StoreId};
 use tallyproof_sketch::{NamedRelay, Offence, Proof, Report, Witness};
 
 use crate::{
     interception::{datagram, matching_witness, report},
-    world::{World, key, ms, port},
+    world::{STORES, World, assert_exactly, key, ms, port},
 };
 
 /// The relay passes on all that it should. Beside each report it sends one that `forge` has made.
@@ -295,10 +297,8 @@ fn a_child_cannot_get_a_top_relay_named_with_a_host_that_the_queriers_forgot() {
     assert!(!named.contains(&format!("r{}", top.0)), "an honest relay was named");
 }
 
-/// Its seat has gone to another host, for whose witness the relay with the old view asks it.
+/// Its seat has gone to another host, whose witness the relay with the old view is ordered to get.
 #[test]
-// Known bug (misleading): journal/bugs/README.md
-#[should_panic(expected = "an honest relay was named")]
 fn a_stolen_agent_that_the_queriers_forgot_cannot_get_its_relay_named() {
     let mut world = World::new(1200, 150, 3, 72);
     let lost = with_a_host_more(&world);
@@ -334,6 +334,27 @@ fn a_stolen_agent_that_the_queriers_forgot_cannot_get_its_relay_named() {
     assert!(named.is_empty(), "an honest relay was named: {named:?}");
 }
 
+/// Their orders say who is in each seat, which takes room.
+#[test]
+fn witnesses_of_hosts_that_joined_later_fit_beside_the_longest_question() {
+    let mut world = World::with_stores(1, 1, 12, 3, 72);
+    let join = |n| {
+        let (host, store, region) = (format!("h{n}"), "s0".into(), "west".into());
+        Edit::AddAgent { host, store, region, key: key(world.agent_port(n)).public() }
+    };
+    world.amend(&Vec::from_iter((1..200).map(join)));
+    let mut noise = blake3::Hasher::new().finalize_xof();
+    let letter = |_| {
+        let mut byte = [0];
+        noise.fill(&mut byte);
+        char::from(b'(' + byte[0] % 52)
+    };
+    let text = String::from_iter((0..740).map(letter));
+    let answer = world.ask(&format!("n < 150 && host != '{text}'"));
+    assert_exactly(&answer, 150);
+    assert_eq!((answer.withheld_hosts, answer.named_relays), (vec![], vec![]));
+}
+
 #[test]
 fn a_relay_that_invents_more_witnesses_than_a_report_may_have_is_named() {
     let mut world = World::new(1200, 150, 3, 72);
@@ -350,10 +371,7 @@ fn a_relay_that_invents_more_witnesses_than_a_report_may_have_is_named() {
     assert!((0..10).any(|_| world.ask("n < 300").named_relays.iter().any(is_forger)));
 }
 
-/// Its parents no longer read what it sends, so the forgery reaches no querier.
 #[test]
-// Known bug (misleading): journal/bugs/71-unnamed-forgers.md
-#[should_panic(expected = "it was never named")]
 fn a_relay_that_forges_only_after_using_up_its_quota_is_named() {
     let mut world = World::new(1200, 150, 3, 72);
     let forger = world.store_relays(0)[0];
@@ -374,6 +392,58 @@ fn a_relay_that_forges_only_after_using_up_its_quota_is_named() {
     let is_forger = |it: &NamedRelay| it.offence == Offence::ForgedWitness;
     let is_named = (0..10).any(|_| world.ask("n < 300").named_relays.iter().any(is_forger));
     assert!(is_named, "it was never named");
+}
+
+/// Ahead of each forgery go hundreds of reports that all differ, and are all true. Some have the
+/// witnesses of a stolen agent, which signs as many as the relay likes.
+#[test]
+fn no_number_of_true_reports_hides_an_invented_witness() {
+    for (layers_up, is_signed) in [(0, true), (0, false), (1, true), (1, false)] {
+        let mut world = World::new(1200, 150, 3, 72);
+        let (registry, stolen) = (world.registry.clone(), key(world.agent_port(STORES)));
+        let parent = |relay: RelayId, _| registry.relays[relay.index()].parents[0];
+        let forger = (0..layers_up).fold(world.store_relays(0)[0], parent);
+        let (seal, signature) = (Bytes([0; 16]).into(), Bytes([1; 64]));
+        let invented = Witness { agent: AgentId(0), seal, signature };
+        let mut flooded = BTreeSet::new();
+        world.loss = 0.0;
+        world.corrupt(&[forger], move |sweep, reply| {
+            let at = reply.route.iter().position(|&it| it == forger).unwrap();
+            let route = Route::try_from(&reply.route[..=at]).unwrap();
+            if !matches!(reply.content, Content::Witnesses { .. })
+                || !flooded.insert((sweep.id(), route.clone()))
+            {
+                return vec![reply];
+            }
+            let digest = sweep.query(0).unwrap().digest();
+            let true_one = |n: u16| {
+                let seal = Bytes::truncated(blake3::hash(&n.to_be_bytes()).as_bytes()).into();
+                let witness = Witness::sign(&stolen, &digest, AgentId(STORES as u32), seal);
+                report(&registry, (sweep, 0), forger, &[witness])
+            };
+            let mut forged = report(&registry, (sweep, 0), forger, &[invented]);
+            forged.signature = if is_signed { forged.signature } else { signature };
+            let own = |report| Reply {
+                route: route.clone(),
+                content: Content::Witnesses { query: 0.into(), report },
+                ..reply.clone()
+            };
+            (0..700).map(true_one).chain([forged]).map(own).collect()
+        });
+        let is_forgery = move |it: &Reply| matches!(&it.content, Content::Witnesses { report, .. } if report.witnesses == [invented]);
+        world.queue = Box::new(move |sent| {
+            let up = sent.message::<Up<'_>>(Kind::FromChild).filter(|_| sent.from == port(forger));
+            Some(ms(if up.is_some_and(|it| it.replies.iter().any(is_forgery)) { 15 } else { 0 }))
+        });
+        let forgers = |_| {
+            let named = world.ask("n < 300").named_relays.into_iter();
+            Some(Vec::from_iter(named.filter(|it| it.offence == Offence::ForgedWitness)))
+                .filter(|it| !it.is_empty())
+        };
+        let named = (0..10).find_map(forgers).expect("it was never named");
+        let named = Vec::from_iter(named.into_iter().map(|it| (it.relay, it.proven)));
+        assert_eq!(named, [(format!("r{}", forger.0), is_signed)], "{layers_up} layers up");
+    }
 }
 
 /// Only the last witness of a report is spoiled, and only if it is of another query than the first.

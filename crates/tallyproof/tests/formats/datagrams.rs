@@ -7,8 +7,8 @@ use tallyproof_protocol::content::{Catalogue, Cover};
 use tallyproof_protocol::farewell::Farewell;
 use tallyproof_protocol::wire::{
     AGENT_VERSION, Aggregate, Announcement, Call, Contents, Definitions, Down, Errand, Frame,
-    FromAgent, Kind, LinkKey, Missing, MovedStore, Order, Poll, Pong, Prompt, QueriersHash, Seats,
-    Sweep, SweepId, Text, ToAgent, ToCollector, Up, VERSION,
+    FromAgent, Kind, LinkKey, Missing, MovedStore, Occupant, Order, Poll, Pong, Prompt,
+    QueriersHash, Seats, Sweep, SweepId, Text, ToAgent, ToCollector, Up, VERSION,
 };
 use tallyproof_registry::{AgentId, Bytes, RelayId, StoreId};
 use tallyproof_sketch::{AskOptions, QueryMask, Receipt, ReceiptKey, Verdict, values::HostValue};
@@ -25,6 +25,7 @@ fn datagrams_change_only_with_their_version() {
     let order = Order::new(&link(), &DIGEST, route, task);
     samples.bytes("an order's MAC", &order.mac);
     samples.bytes("an order's pass", &order.pass_under(&link(), &DIGEST));
+    samples.postcard("the occupant of a seat", &Occupant::new(AgentId(300), &key(1).public()));
     samples.postcard("an announcement", &Announcement::new(&key(1), 300));
     let signed = examples.one::<Sweep>().sign_with(Some(examples.one()), &key(1));
     samples.bytes("a sweep with an extent", &signed.bytes);

@@ -11,7 +11,10 @@ use crate::{
     Outbox,
     querier::{Topology, fleet_state::FleetState},
     tuning::TUNING,
-    wire::{Down, Kind, MAX_COPIES, Order, Page, Route, SignedSweep, Task, split_to_fit},
+    wire::{
+        Down, Kind, MAX_COPIES, Mac, More, Occupant, Order, Page, Route, SignedSweep, Task, Work,
+        fits, split_to_fit,
+    },
 };
 
 /// How many times a round crosses the network, over all its routes together.
@@ -69,11 +72,33 @@ pub fn fewer(copies: u8, sweep: &SignedSweep) -> u8 {
     copies.saturating_sub((sweep.sweep.receipt_bits() / 2 / TUNING.queries_per_copy) as u8).max(2)
 }
 
+/// `None` if the hosts are all of the registry's first version, which no restore can lose.
+fn occupants(task: &Task, topology: &Topology) -> Option<Vec<Occupant>> {
+    let Work::Witnesses(requests) = &task.work else { return None };
+    let part = topology.part_index(task.part)?;
+    let hosts = requests.iter().map(|it| topology.host(part, it.0).0);
+    let hosts = hosts.map(|it| (it, &topology.registry.agents[it.index()]));
+    let has_any_joined = hosts.clone().any(|it| it.1.since > 0);
+    has_any_joined.then(|| hosts.map(|(id, it)| Occupant::new(id, &it.key)).collect())
+}
+
 impl Orders {
     pub fn push(&mut self, sweep: &SignedSweep, topology: &Topology, route: &Route, task: Task) {
-        if let Some(key) = route.last().and_then(|&last| topology.relay_key(last)) {
-            let task = task.after_takeovers(self.takeovers);
-            let mut order = Order::new(key, &sweep.digest, route.clone(), task);
+        let more = More::default().with_any(Order::OCCUPANTS, occupants(&task, topology));
+        let pass = route.is_full().then(Mac::default);
+        let mut order = Order { route: route.clone(), task, mac: Mac::default(), pass, more };
+        if let Work::Witnesses(all) = &order.task.work
+            && all.len() > 1
+            && !order.more.0.is_empty()
+            && !fits(&order, sweep.bytes.len())
+        {
+            for half in all.chunks(all.len().div_ceil(2)) {
+                let task = Task { work: Work::Witnesses(half.into()), ..order.task };
+                self.push(sweep, topology, route, task);
+            }
+        } else if let Some(key) = route.last().and_then(|&last| topology.relay_key(last)) {
+            order.task = order.task.after_takeovers(self.takeovers);
+            order.mac = order.mac_under(key, &sweep.digest);
             let key = order.middle().and_then(|middle| topology.relay_key(middle));
             order.pass = key.map(|key| order.pass_under(key, &sweep.digest));
             self.queued.entry(route[0]).or_default().push(order);
