@@ -8,7 +8,7 @@ use tallyproof_sketch::RankKey;
 
 use super::Claim;
 use crate::{
-    querier::{fleet_state::Lessons, sweep::Tried},
+    querier::{Asked, fleet_state::Lessons, sweep::Tried},
     wire::{Prompt, Seats, SweepId},
 };
 
@@ -32,6 +32,9 @@ pub struct Record {
     pub is_answered: bool,
     /// For each part that still lacks hosts, in some batches.
     pub tried: Vec<Tried>,
+    /// Once it is answered, its questions' matches. The answers may be lost before they are saved.
+    #[serde(default)]
+    pub matches: Vec<Arc<Asked>>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -84,6 +84,7 @@ impl Querier {
             record.opening = record.opening.take().or(news.opening);
             record.replies.extend(news.replies);
             kept.tried.extend(news.tried.into_iter().map(|it| (it.part, it)));
+            record.matches.extend(news.matches);
             record.age = record.age.max(news.age);
             record.is_answered |= news.is_answered;
         }
@@ -103,6 +104,9 @@ impl Querier {
     }
 
     pub(super) fn resume_open_sweeps(&mut self, now: Time) {
+        for kept in self.takeover.heir.kept.values_mut() {
+            self.earlier.take_in(&std::mem::take(&mut kept.record.matches)[..].into());
+        }
         self.resume_if(now, |record| !record.is_answered);
     }
 

@@ -13,7 +13,7 @@ use crate::querier::sweep::Tried;
 use crate::{
     Dated, Outbox, Time,
     querier::{
-        Querier, Ticket,
+        EarlierMatches, Querier, Ticket,
         sweep::{OpenQuery, OpenSweep},
     },
     wire::{Frame, FromAgent, SweepId},
@@ -72,7 +72,12 @@ impl Original {
         self.record.replies.push((now - self.started_at, Bytes::copy_from_slice(datagram)));
     }
 
-    fn take_news(&mut self, now: Time, tried: impl FnOnce() -> Vec<Tried>) -> Record {
+    fn take_news(
+        &mut self,
+        now: Time,
+        earlier: &EarlierMatches,
+        tried: impl FnOnce() -> Vec<Tried>,
+    ) -> Record {
         let (all, sent) = (&self.record, self.sent.unwrap_or(0));
         let replies =
             Vec::from_iter(all.replies[sent..].iter().take(MAX_REPLIES_IN_BATCH).cloned());
@@ -80,7 +85,11 @@ impl Original {
         self.sent = Some(sent + replies.len());
         let age = self.unsent_since().unwrap_or(now) - self.started_at;
         let mut news =
-            Record { opening, replies, age, is_answered: all.is_answered, tried: Vec::new() };
+            Record { opening, replies, age, is_answered: all.is_answered, ..Record::default() };
+        let answered = all.opening.iter().flat_map(|it| &it.queries).filter(|_| all.is_answered);
+        let prompts = answered.map(|it| &it.prompt);
+        news.matches
+            .extend(prompts.filter_map(|it| earlier.of((&it.expression, (&it.options).into()))));
         if self.tries_due_at <= now || news.is_answered {
             (self.tries_due_at, news.tried) = (now + AGE_EVERY, tried());
         }
@@ -135,7 +144,7 @@ impl Querier {
 
     /// The next batch, if one is due, and the successor that it is for. Call it after each wake.
     pub fn poll_copies(&mut self, now: Time) -> Option<(u64, Copies)> {
-        let Self { takeover, sweeps, fleet, .. } = self;
+        let Self { takeover, sweeps, fleet, earlier, .. } = self;
         let testator = &mut takeover.testator;
         for (id, original) in &mut testator.originals {
             let is_open = |it: &OpenSweep| it.signed.id() == *id && !it.is_answered();
@@ -163,7 +172,8 @@ impl Querier {
             sweep.map(|it| it.tried_by(testator.heard_at)).unwrap_or_default()
         };
         let originals = testator.originals.iter_mut();
-        let sweeps = originals.map(|(&id, it)| (id, it.take_news(now, || tried(id)))).collect();
+        let sweeps =
+            originals.map(|(&id, it)| (id, it.take_news(now, earlier, || tried(id)))).collect();
         testator.originals.retain(|_, it| !it.record.is_answered);
         (testator.batches, testator.sent_at) = (testator.batches + 1, now);
         testator.unconfirmed.insert(testator.batches, oldest);

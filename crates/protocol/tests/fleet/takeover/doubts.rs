@@ -140,8 +140,6 @@ fn matches_that_testified_to_the_last_sweeper_cannot_be_hidden_from_a_new_questi
 }
 
 #[test]
-// Known bug (misleading): journal/bugs/r4-unsaved-answer-teaches-no-successor.md
-#[should_panic(expected = "the successor has forgotten them")]
 fn matches_of_an_answer_that_was_lost_unsaved_cannot_be_hidden_from_a_new_question() {
     let status = status_after_hiding_matches_that_testified(|pair, ticket| {
         pair.answer(ticket);
