@@ -14,5 +14,5 @@
 
 **Cost.** While a fifth is hidden or down, a sweep may carry 64 questions and start with 3 s left. In the simulator those `suspect` answers lacked a further 0.5% to 1% of the hosts in reach, and 5% where every line had grown 0.4 s longer. With 2.6 s, answers ran out of time.
 
-**Still open.** While late receipts are still pouring in at the deadline, or if relays hide only from sweeps that are shared, the querier gets the same bytes as from an overloaded fleet. It refuses, which claims nothing of either. Hiding under a fifth of a late fleet is refused as before.
+**Still open,** only where the direct path is blocked or flooded, since [probes](r4-stalling-relays-got-questions-refused.md) tell the two apart otherwise. While late receipts are still pouring in at the deadline, or if relays hide only from sweeps that are shared, the querier gets the same bytes as from an overloaded fleet. It refuses, which claims nothing of either. Hiding under a tenth of a late fleet is refused as before.
 `nor_does_keeping_late_receipts_coming_until_the_deadline` in `hiding_under_load.rs` is expected to fail. [Runs on real sockets](../a-hidden-fifth.md) have the rates.

@@ -157,7 +157,7 @@ impl Querier {
             return;
         }
         let (is_short, in_time) =
-            (sweep.receipts.may_lack_a_fifth(), sweep.spread + TUNING.long_patience);
+            (sweep.receipts.may_lack_much(), sweep.spread + TUNING.long_patience);
         // What is merely late is hidden from no answer.
         let is_waiting = sweep.awaits_hosts(now) && !sweep.queries.iter().any(|it| it.is_answered);
         if is_short && (is_waiting || sweep.awake_for(now) < in_time) {

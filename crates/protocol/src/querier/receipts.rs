@@ -364,13 +364,21 @@ impl Receipts {
         parts.flat_map(move |part| self.topology.agents(part, self.old[part] & hosts[part]))
     }
 
-    /// Whether relays may be hiding a fifth of the fleet, going by what they have yet to bring. While
-    /// some hosts are switched off, a fifth of all may be somewhat less than a fifth of those that run.
-    pub fn may_lack_a_fifth(&self) -> bool {
+    /// Whether relays may be hiding much of the fleet, going by what they have yet to bring: a tenth of the
+    /// hosts that should be running, or a fifth of all with those that are away.
+    pub fn may_lack_much(&self) -> bool {
+        self.may_lack_much_besides(0)
+    }
+
+    /// The same, if so many hosts are probably just far away. That excuses no fifth, and while some hosts are
+    /// switched off, a fifth of all may be somewhat less than a fifth of those that run.
+    pub fn may_lack_much_besides(&self, far: usize) -> bool {
         let fleet = self.counts();
         let bypassed: u64 = self.bypassed.iter().map(|it| it.len() as u64).sum();
+        let lacking = u64::from(fleet.unheard) + bypassed;
         (fleet.silent() + bypassed) * 5 > fleet.total()
-            || (u64::from(fleet.unheard) + bypassed) * 100 > fleet.running() * 18
+            || lacking * 100 > fleet.running() * 18
+            || lacking.saturating_sub(far as u64) * 10 > fleet.running()
     }
 
     /// The fingerprint in this `slot` of a host's receipt, which must have come.

@@ -59,7 +59,7 @@ impl Estimate {
     }
 
     /// Oldest first.
-    pub fn samples(&self) -> impl Iterator<Item = Duration> {
+    pub fn samples(&self) -> impl DoubleEndedIterator<Item = Duration> {
         self.samples.iter().map(|it| it.1)
     }
 

@@ -63,6 +63,16 @@ fn a_collector_is_believed_though_it_also_has_hosts_that_the_querier_did_not_ask
 /// The question does not wait for the decoys, so they are not among its unheard hosts.
 #[test]
 fn decoys_outside_a_questions_scope_do_not_crowd_out_its_matches() {
+    count_beside_decoys(2, Status::Verified);
+}
+
+#[test]
+fn decoys_that_are_a_sixth_of_the_fleet_are_flagged_and_crowd_out_no_match() {
+    count_beside_decoys(5, Status::Suspect);
+}
+
+/// The decoys are two thirds of the last so many stores, and two stores' are over three times the bound.
+fn count_beside_decoys(stores: usize, status: Status) {
     let mut world = World::with_stores(3000, 20, 40, 3, 12);
     open_quickly(&mut world);
     world.warm_up();
@@ -71,20 +81,21 @@ fn decoys_outside_a_questions_scope_do_not_crowd_out_its_matches() {
         world.heal();
         world.time("n < 0", 0);
         world.wait(3);
-        hide(&mut world, move |n| n == hidden || n % 20 > 14 && n < 2000);
+        hide(&mut world, move |n| n == hidden || n % 20 >= 20 - stores && n < 2000);
         // The relays make the sweep look late, and trickle the decoys' stores so that they are not given up.
         world.queue = Box::new(move |sent| {
             let host = sent.from.checked_sub(first).filter(|_| !is_direct(sent));
             Some(ms(match host {
                 Some(2995..) => 1900,
-                Some(n) if n % 20 > 14 => 740,
+                Some(n) if n % 20 >= 20 - stores => 740,
                 Some(_) => 250,
                 None => 0,
             }))
         });
         let question = "store == 's7' && n < 240";
         if hidden < 40 {
-            assert_exactly(&world.ask(question), 12);
+            let answer = world.ask(question);
+            assert_eq!((answer.status, answer.count, answer.exact), (status, Some(12), true));
         } else {
             // Another question in the same sweep does need them. Such a sweep may be refused as too much.
             world.submit("n < 0");

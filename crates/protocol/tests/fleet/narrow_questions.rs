@@ -60,3 +60,12 @@ fn hosts_elsewhere_that_stay_unheard_count_only_if_they_are_over_a_tenth_of_the_
         assert_eq!(world.ask("store == 's99'").status, status, "{stores}");
     }
 }
+
+#[test]
+fn a_question_about_one_store_is_suspect_from_the_first_while_an_eighth_is_dropped() {
+    let mut world = fleet(3);
+    cut_off(&mut world, |store| store < 7);
+    for question in ["store == 's59'", "store == 's0'", "host == 'h59' && n > 0"].repeat(3) {
+        assert_eq!(world.ask(question).status, Status::Suspect, "{question}");
+    }
+}

@@ -198,11 +198,13 @@ fn witnesses_that_an_answer_needs_are_not_taken_for_withheld_when_they_are_only_
     }
 }
 
+/// They are an eighth of the fleet, so the first sweep must find out that they are not dropped.
 #[test]
-fn a_few_slow_stores_do_not_delay_a_stream_of_questions_about_another() {
+fn a_few_stores_that_were_just_slow_do_not_delay_a_stream_of_questions_about_another() {
     let [usual, few] = [0, 4].map(|slow_stores| {
         let mut world = fleet(6);
         world.slow_down(0..slow_stores, 400);
+        world.time("n < 0", 0);
         let waits = world.verified_waits("store == 's29' && n < 0", 100, ms(100));
         assert_eq!(waits.len(), 100, "with {slow_stores} slow stores");
         waits.iter().sum::<Duration>() / 100

@@ -7,7 +7,7 @@ use tallyproof_protocol::wire::Request;
 use crate::{
     batching::ask_together,
     direct,
-    world::{World, assert_exactly},
+    world::{BUDGET, World, assert_exactly, ms},
 };
 
 fn ask_six(world: &mut World) {
@@ -50,4 +50,36 @@ fn the_overdue_witnesses_of_eight_queries_all_fit_on_the_path_with_no_relay() {
     world.withhold(&Vec::from_iter(relays));
     let questions = Vec::from_iter((0..8).map(|it| format!("n / 100 == {it}")));
     ask_together(&mut world, &questions).iter().for_each(|answer| assert_exactly(answer, 100));
+}
+
+#[test]
+fn the_last_witnesses_of_a_small_count_are_fetched_though_other_queries_fill_that_path() {
+    let mut world = direct::fleet(6);
+    let relays = BTreeSet::from_iter((0..60).flat_map(|store| world.store_relays(store)));
+    world.withhold(&Vec::from_iter(relays));
+    let mut questions = Vec::from_iter((0..6).map(|it| format!("n % 6 == {it}")));
+    questions.push("n >= 51 && n < 60".into());
+    assert_exactly(&ask_together(&mut world, &questions)[6], 9);
+}
+
+/// Their store's line is so long that a question needs nearly all its time for the two trips.
+#[test]
+fn witnesses_that_were_requested_late_behind_many_other_questions_are_not_called_withheld() {
+    let mut world = World::with_stores(3000, 60, 40, 3, 1);
+    world.warm_up();
+    let first = world.agent_port(0);
+    world.delay = Box::new(move |port| match port.checked_sub(first) {
+        Some(n) => ms(if n % 60 == 0 { 1500 } else { 300 }),
+        None => ms(0),
+    });
+    (0..4).for_each(|_| _ = world.ask("n == 0"));
+    world.time("n % 60 == 0 && n < 180", 3);
+    for n in 1..=200 {
+        world.submit(&format!("n % 60 == 0 && n < 180 && n != -{n}"));
+        world.pass(ms(30));
+    }
+    world.pass(BUDGET);
+    let reasons = world.replies.values().flatten().filter_map(|it| it.reason.as_ref());
+    let blamed = Vec::from_iter(reasons.filter(|it| it.contains("no witness")));
+    assert!(blamed.is_empty(), "{} such as {}", blamed.len(), blamed[0]);
 }

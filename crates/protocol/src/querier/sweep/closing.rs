@@ -141,7 +141,7 @@ impl OpenSweep {
             Some(WaitedFor::MissingHosts)
         } else {
             let has_time = is_catching_up || now < query.last_moment;
-            let is_queued = query.is_short_of_witnesses() && self.has_filled_links(query);
+            let is_queued = query.is_short_of_witnesses() && self.may_delay_witnesses();
             (has_time && query.lacks_many_witnesses() || is_queued).then_some(WaitedFor::Witnesses)
         }
     }

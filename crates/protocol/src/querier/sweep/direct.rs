@@ -5,6 +5,7 @@
 //! relays that hide few hosts fail, and relays that hide many are flagged.
 
 mod inherited;
+mod probes;
 mod second_runs;
 mod unrelayed;
 
@@ -46,6 +47,9 @@ const MAX_OVERDUE: usize = Sketch::MATCHES + Sketch::NON_MATCHES;
 const QUERIES_PER_SAMPLE: usize = 4;
 const MOST_SAMPLES: usize = 8;
 
+/// Each query may ask so many more, if it cannot be verified without them.
+const MAX_DECISIVE: usize = 16;
+
 pub struct Direct {
     /// The most hosts to have asked for that no relay has brought. A collector may bring more.
     bound: usize,
@@ -64,6 +68,7 @@ pub struct Direct {
     unrelayed: Option<BTreeMap<usize, Seats>>,
     pub second_runs: second_runs::SecondRuns,
     canaries: Canaries,
+    pub(super) probes: probes::Probes,
     /// The hosts that are down and have yet to be called a second time, and when that is due. `None`
     /// until they have been called.
     recall: Option<(Time, Vec<AgentId>)>,
@@ -127,6 +132,7 @@ impl Direct {
             unrelayed: None,
             second_runs: <_>::default(),
             canaries: Canaries::default(),
+            probes: <_>::default(),
             recall: None,
         }
     }
@@ -287,6 +293,7 @@ impl OpenSweep {
             self.choose_hosts(now, paths, rng, out);
             self.choose_witnesses(now, paths);
             self.ask_canaries(now, paths, rng, out);
+            self.probe(now, paths, out);
         }
         let (receipts, topology) = (&*self.receipts, &*self.receipts.topology);
         let Direct { asked, waits, .. } = &mut self.direct;
@@ -358,6 +365,18 @@ impl OpenSweep {
             tried_at: Time::default(),
             until,
         }));
+    }
+
+    fn probe(&mut self, now: Time, paths: &Paths, out: &mut Outbox) {
+        let (receipts, topology) = (&*self.receipts, &*self.receipts.topology);
+        let is_overdue =
+            self.awake_for(now) >= self.spread + self.median_trip + TUNING.short_patience;
+        if !is_overdue || !receipts.may_lack_much() {
+            return;
+        }
+        let round_trip = |part| round_trip((part, &self.flows[part]), topology, paths);
+        let sweep = (&self.signed, receipts);
+        self.direct.probes.send(now, sweep, (paths, round_trip), &mut self.queries[0].rng, out);
     }
 
     /// No answer waits for these, and one call in 60 is lost at 20% loss. So each gets two.
@@ -510,31 +529,41 @@ impl OpenSweep {
     }
 
     /// A host that only this path has brought testifies over it too. So does one whose witness is long
-    /// overdue, and one so far away that it has no time for a second trip.
+    /// overdue, and one so far away that it has no time for a second trip. The last few that would make an answer
+    /// `suspect` are asked whatever the load.
     fn choose_witnesses(&mut self, now: Time, paths: &Paths) {
         // Only a queue delays the typical receipt. Losses make the last witnesses as late, and asking mends that.
         let (is_queued, needy) = (self.lag.of_most() >= TUNING.lag, self.needy_queries());
         let most = MAX_OVERDUE * (1 + self.queries.len() / QUERIES_PER_SAMPLE).min(MOST_SAMPLES);
         let topology = &*self.receipts.topology;
+        let mut decisive = BTreeMap::<usize, Seats>::new();
+        let open = self.queries.iter().filter(|it| !it.is_answered);
+        for Place { part, seat } in
+            open.flat_map(|it| it.last_needed(MAX_DECISIVE)).filter_map(|it| topology.place(it))
+        {
+            decisive.entry(part as usize).or_default().insert(seat);
+        }
         for (part, flow) in self.flows.owing() {
             let is_queued = is_queued || self.is_link_busy(now, part);
             let direct = &mut self.direct;
             let asked = direct.asked.get(part).map(|it| it.witnesses.seats).unwrap_or_default();
             let overdue_at =
                 flow.testimony.waits_since() + flow.outlook.trip + TUNING.short_patience;
-            let is_overdue = !is_queued && (flow.outlook.is_far || overdue_at <= now);
+            let is_overdue = flow.outlook.is_far || overdue_at <= now;
+            let decisive = decisive.get(&part).copied().filter(|_| is_overdue).unwrap_or_default();
             let has_path = |&seat: &u8| paths.contact(topology.host(part, seat).0).is_some();
             let taken = &mut direct.more_witnesses[usize::from(flow.outlook.is_far)];
-            let room = if is_overdue { most - *taken } else { 0 };
+            let room = if is_overdue && !is_queued { most - *taken } else { 0 };
             let bypassed = self.receipts.bypassed[part] | self.receipts.unrelayed[part];
-            if room == 0 && bypassed.is_empty() {
+            if room == 0 && (bypassed | decisive).is_empty() {
                 continue;
             }
             let (owed, needed) = (flow.testimony.seats() - asked, flow.testimony.seats_in(needy));
             let overdue: Seats =
                 ((owed & needed) - bypassed).iter().filter(has_path).take(room).collect();
             *taken += overdue.len();
-            let seats = overdue | (owed & bypassed);
+            let decisive: Seats = (owed & decisive).iter().filter(has_path).collect();
+            let seats = overdue | decisive | (owed & bypassed);
             if !seats.is_empty() {
                 let asked = direct.part((part, flow), topology, paths);
                 link(&mut asked.links, (part, seats), topology, paths);
@@ -568,6 +597,7 @@ impl OpenSweep {
         }
         let was_asked =
             self.direct.asked.get(part).is_some_and(|it| it.receipts.seats.contains(seat));
+        self.direct.probes.take_reply(came_at, agent);
         match *reply {
             FromAgent::Text { .. } => {
                 return self.take_direct_text(now, (part, seat), reply, paths);

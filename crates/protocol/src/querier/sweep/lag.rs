@@ -35,6 +35,8 @@ pub struct Lag {
     late_at: Option<Time>,
     /// When the latest twentieth of the fleet had been heard, and how many hosts have been since.
     stride: (Time, usize),
+    /// Whether relays are known to be hiding hosts. Lateness then says nothing of the load.
+    pub is_hiding: bool,
 }
 
 impl Lag {

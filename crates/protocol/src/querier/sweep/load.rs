@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tallyproof_registry::AgentId;
+
 use super::{Flow, OpenQuery, OpenSweep, quantile};
 use crate::{
     Time,
@@ -15,11 +17,12 @@ const MANY_WITNESSES: usize = 128;
 impl OpenSweep {
     /// Call it after each tick and its answers.
     pub fn weigh_load(&mut self, now: Time, fleet: &mut FleetState) {
+        self.look_for_hiding(now, fleet);
         let (survey, age) = (&self.survey, self.awake_for(now));
         let lacks_witnesses = survey.lacks_many_witnesses(fleet.limits.is_narrowed());
         if self.half_after.is_none() && self.heard > 0 && !self.lacks_most() {
             self.half_after = Some(age);
-            if !self.is_cut_short && self.takeovers() == 0 {
+            if !self.is_cut_short && self.takeovers() == 0 && !self.lag.is_hiding {
                 let parts = self.receipts.topology.parts.iter();
                 let queue = quantile(parts.map(|it| fleet.learned(it.id).trips.queue()), 0.5);
                 let distance = self.median_trip.saturating_sub(queue.unwrap_or_default());
@@ -36,6 +39,11 @@ impl OpenSweep {
             || (is_pending && !is_over_for_most && !self.has_the_bulk())
             || (survey.is_stalled && now - self.started_at < TUNING.long_patience)
             || (lacks_witnesses && !self.is_answered());
+        // Hidden hosts are no work to wait for, but each sweep asks for them again and again.
+        let (is_busy, is_pending) = match self.lag.is_hiding {
+            true => (is_busy && age < self.spread.max(TUNING.lag), false),
+            false => (is_busy, is_pending),
+        };
         let has_work = is_busy || is_pending;
         if std::mem::replace(&mut self.has_work, has_work) && !has_work {
             fleet.limits.busy_for = age.saturating_sub(self.spread);
@@ -91,6 +99,7 @@ impl OpenSweep {
     /// Whether the fleet is late, and still working through much of it.
     pub fn is_backlogged(&self) -> bool {
         !self.has_the_bulk()
+            && !self.lag.is_hiding
             && self.lag.is_streaming(self.tick_at)
             && self.is_catching_up(self.tick_at)
     }
@@ -128,7 +137,7 @@ impl OpenSweep {
         let is_merely_late =
             is_spoiled && self.lacks_only_late_replies(now, &self.queries[index], fleet);
         self.is_spoiled |= is_spoiled;
-        if !self.receipts.may_lack_a_fifth() {
+        if !self.receipts.may_lack_much() {
             fleet.overload.set_hiding(None);
         } else if !self.is_cut_short && self.awake_for(now) >= TUNING.long_patience {
             fleet.overload.set_hiding(self.find_hiding(now, fleet.overload.hiding()));
@@ -146,7 +155,8 @@ impl OpenSweep {
         let query = &self.queries[index];
         let is_excused = !is_hidden
             && ((is_merely_late && (self.is_crowded(fleet) || self.has_filled_links(query)))
-                || self.started_too_late(now, query));
+                || self.started_too_late(now, query)
+                || self.asked_witnesses_too_late(now, query));
         if self.is_answered() && !self.is_spoiled {
             let is_calm = !fleet.overload.was_lately(Stage::Overloaded, now);
             fleet.limits.follow_witnesses(now, self.size(), self.lag.of_witnesses(), is_calm);
@@ -204,15 +214,14 @@ impl OpenSweep {
     }
 
     /// Whether the hosts have been heard, and most of the witnesses that a query lacks are behind other queries'.
-    pub(super) fn has_filled_links(&self, query: &OpenQuery) -> bool {
+    fn has_filled_links(&self, query: &OpenQuery) -> bool {
         let (topology, unsigned) = (&self.receipts.topology, query.unsigned());
         let is_full = |part: usize| {
             let store = self.flows[topology.parts_beside(part)].iter();
             store.map(|it| it.testimony.requested).sum::<usize>() >= MANY_WITNESSES
         };
         let parts = unsigned.iter().filter_map(|&it| Some(topology.place(it)?.part as usize));
-        self.company > MODEST_WIDTH
-            && !self.lacks_many()
+        self.may_delay_witnesses()
             && (self.survey.lacks_many_witnesses(false)
                 || parts.filter(|&it| is_full(it)).count() * 2 > unsigned.len())
     }
@@ -224,6 +233,28 @@ impl OpenSweep {
             && self.is_fleet_late()
             && !self.lacks_resting_hosts()
             && !self.is_cut_short
+    }
+
+    /// Whether a query would have enough witnesses but for those that were requested too late to come, behind
+    /// many other queries.
+    fn asked_witnesses_too_late(&self, now: Time, query: &OpenQuery) -> bool {
+        let has_had_its_time = |&agent: &AgentId| {
+            let place = self.receipts.topology.place(agent);
+            place.zip(query.requested_at(agent)).is_some_and(|(place, at)| {
+                let flow = &self.flows[place.part as usize];
+                let as_receipts = flow.sample.unwrap_or_default() + TUNING.wary_patience;
+                at + as_receipts.max(flow.outlook.trip + TUNING.long_patience) <= now
+            })
+        };
+        let withheld = query.unsigned().into_iter().filter(has_had_its_time);
+        self.may_delay_witnesses()
+            && query.is_short_of_witnesses()
+            && withheld.count() * 10 <= query.sketch.iter().len()
+    }
+
+    /// Whether the hosts have been heard, and so many queries are open that they may hold up each other's witnesses.
+    pub(super) fn may_delay_witnesses(&self) -> bool {
+        self.company > MODEST_WIDTH && !self.lacks_many()
     }
 
     /// Call it for each late reply and each answer.

@@ -370,7 +370,8 @@ impl OpenSweep {
         self.short = short;
 
         if self.queries.iter().any(|it| it.doubts_fleet) {
-            let doubts_fleet = self.receipts.may_lack_a_fifth();
+            let doubts_fleet =
+                self.receipts.may_lack_much_besides(self.still_on_their_way(now, fleet));
             self.queries.iter_mut().for_each(|it| it.doubts_fleet = doubts_fleet);
         }
 

@@ -41,7 +41,7 @@ pub struct OpenQuery {
     has_empty_scope: bool,
     /// The hosts that claimed a match which their labels rule out.
     impostors: Vec<AgentId>,
-    /// See [`Receipts::may_lack_a_fifth`].
+    /// See [`Receipts::may_lack_much`].
     pub doubts_fleet: bool,
     pub sketch: Sketch,
     /// Hosts that do not match testify too, so relays cannot tell which hosts do.
@@ -67,7 +67,7 @@ pub struct OpenQuery {
     pub is_answered: bool,
     /// How many times its sweep has been resumed. Earlier sweepers may have requested any witness.
     pub takeovers: u8,
-    /// For batch verification.
+    /// For batch verification, and to draw probes.
     pub rng: StdRng,
 }
 
@@ -216,6 +216,13 @@ impl OpenQuery {
         self.is_short_of_witnesses() && self.of_matches.unsigned().len() > 2
     }
 
+    /// The sampled matches that have yet to sign, if it is short of witnesses, and lacks no more than `most`.
+    pub fn last_needed(&self, most: usize) -> impl Iterator<Item = AgentId> {
+        let unsigned = self.of_matches.unsigned();
+        let are_needed = unsigned.len() <= most && self.is_short_of_witnesses();
+        unsigned.take_while(move |_| are_needed)
+    }
+
     /// How many hosts of its samples have yet to sign.
     pub(super) fn owed(&self) -> usize {
         self.of_matches.unsigned().len() + self.of_others.unsigned().len()
@@ -255,6 +262,12 @@ impl OpenQuery {
 
     pub fn was_requested(&self, agent: AgentId) -> bool {
         self.witnesses.contains_key(&agent)
+    }
+
+    /// `None` unless the host's witness has been requested, and has yet to come.
+    pub fn requested_at(&self, agent: AgentId) -> Option<Time> {
+        let Slot::Requested(at) = self.witnesses.get(&agent)? else { return None };
+        Some(*at)
     }
 
     /// Whether to check a witness's signature. An unrequested witness must be forged, so it is

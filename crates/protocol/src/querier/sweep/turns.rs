@@ -28,7 +28,7 @@ impl OpenSweep {
         let is_prompt = self.lag.of_most() < TUNING.short_patience;
         let window = limits.window.size(now, self.size().hosts, self.median_trip, is_prompt);
         let has_waiting = self.queries.iter().any(OpenQuery::awaits_turn);
-        let is_hidden = has_waiting && self.find_hiding(now, None).is_some();
+        let is_hidden = self.lag.is_hiding || has_waiting && self.find_hiding(now, None).is_some();
         let mut refused = Vec::new();
         for index in 0..self.queries.len() {
             let is_next = next_elsewhere.is_none_or(|it| place(self, &self.queries[index]) <= it);
@@ -55,7 +55,7 @@ impl OpenSweep {
     /// Whether most of its open queries await their turn, so that those of a further sweep would get none.
     pub fn is_backed_up(&self) -> bool {
         let open = self.queries.iter().filter(|it| !it.is_answered);
-        open.clone().filter(|it| it.awaits_turn()).count() * 2 > open.count()
+        !self.lag.is_hiding && open.clone().filter(|it| it.awaits_turn()).count() * 2 > open.count()
     }
 
     /// The witnesses that may be on their way. A queue keeps delivering, so those of a query that gets none
