@@ -14,16 +14,20 @@ use crate::{
 /// Spreads out the hellos of hosts that start, or lose touch, all at once.
 pub const HELLO_SPREAD: Duration = Duration::from_secs(1);
 const FIRST_RETRY: Duration = Duration::from_millis(300);
-const SLOWEST_RETRY: Duration = Duration::from_secs(10);
+
+/// Hellos that have slowed down to this go in one copy. Three copies at a third of the rate would cost
+/// as much, and find the end of an outage three times as late.
+const SLOWEST_RETRY: Duration = Duration::from_secs(3);
 
 /// In a store with more seats than this, the hellos of all its hosts can fill a narrow link. So the
 /// first few go in one copy, and the retries are spread over this long for each seat.
 const CROWD: u32 = 512;
 const RETRY_PER_SEAT: Duration = Duration::from_millis(2);
+const LONGEST_SPREAD: Duration = Duration::from_secs(10);
 const SINGLE_HELLOS: u8 = 3;
 
 fn retry_spread(seats: u32) -> Duration {
-    (RETRY_PER_SEAT * seats.saturating_sub(CROWD)).min(SLOWEST_RETRY)
+    (RETRY_PER_SEAT * seats.saturating_sub(CROWD)).min(LONGEST_SPREAD)
 }
 
 /// How much longer a host can take to reach its relays, in a store with this many seats.
@@ -106,12 +110,13 @@ impl Uplink {
         out: &mut Outbox,
     ) {
         let hello = FromAgent::Hello { keepalive_s, segment, freshness: self.freshness };
-        let copies =
-            if seats > CROWD && self.unanswered < SINGLE_HELLOS { 1 } else { TUNING.copies };
+        let pause = FIRST_RETRY.mul_f64(1.5_f64.powi(self.unanswered.min(16).into()));
+        let is_probe = pause >= SLOWEST_RETRY && self.freshness.cookie.is_none();
+        let is_in_crowd = seats > CROWD && self.unanswered < SINGLE_HELLOS;
+        let copies = if is_probe || is_in_crowd { 1 } else { TUNING.copies };
         let joins_teams = (seats > StandIn::SEATS_WITHOUT).then_some(());
         let more = More::default().with_any(FromAgent::JOINS_TEAMS, joins_teams);
         self.send_with(agent, (&hello, &more), copies, out);
-        let pause = FIRST_RETRY.mul_f64(1.5_f64.powi(self.unanswered.min(16).into()));
         self.hello_at = now + pause.min(SLOWEST_RETRY).mul_f64(rng.random_range(0.75..1.25));
         if seats > CROWD {
             self.hello_at = self.hello_at.max(now + retry_spread(seats).mul_f64(rng.random()));

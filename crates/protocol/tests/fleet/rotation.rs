@@ -268,11 +268,9 @@ fn recorded_sweeps_and_a_strangers_polls_send_no_host_for_keys() {
     assert_eq!(lacks_after(&mut linked, &new), None);
 }
 
-/// Nothing reaches these hosts before the first question, and their hellos have slowed down. So that
-/// question misses them, although it tells them to fetch the keys.
+/// Nothing reaches these hosts before the first question, so only their own hellos can tell them to
+/// fetch the keys.
 #[test]
-// Known bug (degraded): journal/bugs/new-a-host-is-slow-to-return-after-a-rotation.md
-#[should_panic(expected = "they are back, and still unheard")]
 fn hosts_that_were_cut_off_during_a_rotation_are_heard_within_seconds_of_their_return() {
     let mut world = staged(12);
     world.loss = 0.0;
