@@ -1,6 +1,6 @@
 # A host that was cut off when a rotation began is slow to be heard again
 
-**State:** partly fixed
+**State:** partly fixed, and [further since](r4-slow-hellos-after-an-outage.md)
 
 **How it showed.** In the audit (seed 8802, promise D67) a host had no UDP for 100 s, and a rotation of the keys began 3 s before that ended. The host got the new keys 14.6 s after UDP was back, and was unheard until then. Answers listed it as unheard, and every verified interval held the truth.
 

@@ -15,3 +15,5 @@
 **Cost.** In any stretch of time, monitors may be busy for 15 s more than they rest.
 
 **What is left.** With nothing saved, as at a new leader, after many outages in a row, or when monitors need their whole half, the rest is as long as before. Shortening that would break the promise to analysts. `healthy_monitors_ask_again_in_time_although_nothing_shows_a_silence_that_begins_in_their_rest` is expected to fail.
+
+**Weighed since, and not built.** Any sweep that misses hosts already ends a rest. What is left is a silence that no sweep meets, and only another sweep can show that. So after a check of 3 s, a rest can be both as long as the check and under 2 s only if it is borrowed. Ending a rest when nobody else asks would have one frequent monitor sweep 400,000 hosts for about 70% of the time. Giving a new sweeper full savings would take 15 s from analysts just after a takeover, when they have least.
