@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tallyproof_api::client::ClientConfig;
-use tallyproof_api::enrolment::{AgentApplication, Voucher};
+use tallyproof_api::enrolment::{AgentApplication, Parting, Voucher};
 use tallyproof_api::identity::Identity;
 use tallyproof_daemon::enrol::{any_address, join, own_key};
 use tallyproof_files as files;
@@ -62,6 +62,7 @@ pub fn enrol(
     );
     let (Labels { host, store, region }, moves) = (labels, old_key == OldKey::Move);
     let client = join(dir, fleet, &key)?;
+    let given_up = new_key_file.as_ref().and_then(|_| files::read_key(&key_file).ok());
     let application = AgentApplication {
         host_is_default: host.is_none(),
         host: host.unwrap_or_else(platform::host_name),
@@ -71,6 +72,7 @@ pub fn enrol(
         moves,
         addresses: client.own_addresses(),
         hardware: machine.fingerprint(),
+        parting: given_up.map(|it| Parting::new(&it, &key.public())),
         voucher: None,
         warrants: Vec::new(),
     };

@@ -39,6 +39,11 @@ pub struct AgentApplication {
     /// Whether nobody chose `host`, so that a reimaged machine would rather have its old name.
     #[serde(default)]
     pub host_is_default: bool,
+    /// From a machine that gives up a key for this one: that key's signature on this key. Hunts that are
+    /// waiting for the old key's host then wait for this one too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub parting: Option<Parting>,
     /// Only from a host that asks to be taken back.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
@@ -78,6 +83,13 @@ pub struct Certificate {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Voucher {
     pub by: PublicKey,
+    signature: Signature,
+}
+
+/// Shows that the machine with a new key had another.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Parting {
+    from: PublicKey,
     signature: Signature,
 }
 
@@ -143,6 +155,7 @@ impl AgentApplication {
             addresses,
             hardware,
             host_is_default,
+            parting: None,
             voucher,
             warrants,
         }
@@ -197,6 +210,21 @@ impl Voucher {
 
     pub fn covers(&self, terms: &[u8]) -> bool {
         self.by.verify(terms, &self.signature)
+    }
+}
+
+impl Parting {
+    pub fn new(old: &SecretKey, new: &PublicKey) -> Self {
+        Self { from: old.public(), signature: old.sign(&Self::terms(new)) }
+    }
+
+    /// `None` unless the old key signed for `new`.
+    pub fn old_key(&self, new: &PublicKey) -> Option<PublicKey> {
+        self.from.verify(&Self::terms(new), &self.signature).then_some(self.from)
+    }
+
+    fn terms(new: &PublicKey) -> Vec<u8> {
+        [b"tallyproof parting v1".as_slice(), &new.0.0].concat()
     }
 }
 

@@ -1,12 +1,13 @@
-//! What changes a hunt with `until_no`, other than answers: the fleet, its lists and indicators, and excuses.
+//! What changes a hunt, other than answers: the fleet, its lists and indicators, and excuses.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tallyproof_api::monitor::Excuse;
 use tallyproof_api::token::Token;
 use tallyproof_hunts::{Batch, Followed, Hosts, Results};
 use tallyproof_ledger::{Change, Changed, Revision};
+use tallyproof_membership::registry::Fleet;
 use tallyproof_overlay::Overlay;
 use tallyproof_registry::{AgentId, Registry};
 use tallyproof_serving::blocking::run_blocking;
@@ -17,6 +18,7 @@ use tallyproof_tables::{self as tables, once};
 
 use super::batches::with_batch;
 use super::revising::Wanted;
+use super::second_machines::Lacking;
 use super::shelf::{Loaded, Shelf};
 use super::start::{check_owner, scope};
 use super::stored::{Definition, now_s};
@@ -86,6 +88,45 @@ pub async fn follow(
     Ok(None)
 }
 
+/// The revision of the second machines and the version of the registry that a hunt is up to date with.
+pub type SeenPartings = (Revision, u32);
+
+/// Adds to an open hunt the machines that have parted from its hosts. `seen` is what this last returned.
+/// That is `None` unless the hunt needed no change.
+pub async fn follow_partings(
+    (shelf, overlay): (&Arc<Shelf>, &Overlay),
+    (definition, hunt): (&Definition, &Arc<Loaded>),
+    seen: Option<SeenPartings>,
+) -> Result<Option<SeenPartings>, Refusal> {
+    let (ledger, revision) = (&shelf.ledger, *shelf.ledger.watch(tables::SECOND_MACHINES).borrow());
+    let registry = shelf.fleet.current().await;
+    let now = Some((revision, registry.version));
+    if seen == now {
+        return Ok(now);
+    }
+    let own = (Arc::clone(shelf), Arc::clone(hunt), Arc::clone(&registry));
+    let Lacking { parted, batches, .. } =
+        run_blocking(move || Lacking::of(&own.0, &own.1, &own.2)).await?;
+    if parted.is_empty() {
+        return Ok(now);
+    }
+    // A scope has only the hosts that are in force.
+    if shelf.fleet.in_force() < Some(registry.version) {
+        return Ok(None);
+    }
+    let now_s = now_s(ledger);
+    let (terms, batch) = hunt.read(move |it| (it.terms.clone(), it.empty_batch(now_s))).await;
+    let scope = scope((ledger, overlay), &terms, "querier:hunts").await?;
+    let in_scope = Hosts::from_iter(scope.agents().map(|it| it.0));
+    let (joined, ruled_out): (Vec<_>, _) =
+        parted.into_iter().partition(|it| in_scope.contains(it.1.0));
+    let followed = Followed { joined: joined.iter().map(|it| it.1.0).collect(), ..<_>::default() };
+    let row = tables::pack(&Batch { followed, ruled_out, ..batch });
+    let change = with_batch(ledger, Change::new(), (definition, batches), row)?;
+    ledger.change(change, ledger_deadline()).await?;
+    Ok(None)
+}
+
 /// Counts these matches as failed, so that the hunt can close without their no. One that answers
 /// after all counts as it answers.
 pub async fn excuse(
@@ -110,8 +151,13 @@ pub async fn excuse(
         let loaded = shelf.load(&hunt).await?;
         let (registry, which, now_s) =
             (shelf.fleet.current().await, Arc::clone(&which), now_s(ledger));
+        let fleet = Arc::clone(&shelf.fleet);
         let read = move |it: &Results| {
-            (named(&it.matched, &registry, &which), it.next_batch(), it.empty_batch(now_s))
+            (
+                named(&it.matched, (&fleet, &registry), &which),
+                it.next_batch(),
+                it.empty_batch(now_s),
+            )
         };
         let (hosts, number, batch) = loaded.read(read).await;
         let failed = [(format!("it matched, and {} excused it", token.name), hosts?)].into();
@@ -126,26 +172,28 @@ pub async fn excuse(
 }
 
 /// Each name must be that of one of the `matched`, or of its store.
-fn named(matched: &Hosts, registry: &Registry, which: &Excuse) -> Result<Hosts, Refusal> {
-    let names =
-        [&which.hosts, &which.stores].map(|it| BTreeSet::from_iter(it.iter().map(String::as_str)));
-    let (mut unmet, mut hosts) = (names.clone(), Hosts::new());
+fn named(
+    matched: &Hosts,
+    (fleet, registry): (&Fleet, &Registry),
+    which: &Excuse,
+) -> Result<Hosts, Refusal> {
+    let of_host = |name| {
+        let agents = fleet.agents_to_excuse(registry, name, |it| matched.contains(it.0));
+        Hosts::from_iter(agents.iter().map(|it| it.0)) & matched
+    };
+    let mut of_stores = BTreeMap::from_iter(which.stores.iter().map(|it| (it, Hosts::new())));
     for (agent, entry) in
         matched.iter().filter_map(|it| Some((it, registry.agents.get(it as usize)?)))
     {
-        for (kind, label) in
-            [&*entry.host, &registry.stores[entry.store.index()].name].into_iter().enumerate()
-        {
-            if names[kind].contains(label) {
-                unmet[kind].remove(label);
-                hosts.insert(agent);
-            }
-        }
+        of_stores
+            .entry(&registry.stores[entry.store.index()].name)
+            .and_modify(|it| _ = it.insert(agent));
     }
-    match unmet.iter().flatten().next() {
-        None => Ok(hosts),
-        Some(name) => {
+    let mut each = which.hosts.iter().map(|it| (it, of_host(it))).chain(of_stores);
+    each.try_fold(Hosts::new(), |all, (name, hosts)| match hosts.is_empty() {
+        false => Ok(all | hosts),
+        true => {
             Err(Refusal::conflict(format!("the hunt has no match that is, or is in, {name:?}")))
         }
-    }
+    })
 }

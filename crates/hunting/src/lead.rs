@@ -29,7 +29,7 @@ use tokio::time::sleep;
 
 use super::asking::{Asking, Work};
 use super::batches::after_batches;
-use super::following::{Seen, follow};
+use super::following::{Seen, SeenPartings, follow, follow_partings};
 use super::report::FleetNow;
 use super::shelf::{Loaded, Shelf};
 use super::stored::{self, Definition, now_s};
@@ -76,6 +76,8 @@ struct Reign {
     summons: Option<JoinHandle<Result<(), Refusal>>>,
     /// For each hunt that follows the fleet, what it is up to date with.
     followed: HashMap<HuntId, Seen>,
+    /// The same for every hunt, and the machines that have parted from its hosts.
+    parted: HashMap<HuntId, SeenPartings>,
     expired_at: Option<Instant>,
     /// Those that call each hunt's webhook.
     tasks: Supervisor,
@@ -125,6 +127,7 @@ impl Lead {
             (reign.summoned, reign.pathless, reign.called_all_at) = Default::default();
         }
         reign.followed.retain(|it, _| ids.contains(it));
+        reign.parted.retain(|it, _| ids.contains(it));
         if let Some(summons) = reign.summons.take_if(|it| it.is_finished())
             && let Ok(refused @ Err(_)) = summons.await
         {
@@ -164,6 +167,12 @@ impl Lead {
     ) -> Result<(), Refusal> {
         let ledger = &self.shelf.ledger;
         let is_overdue = definition.is_overdue(ledger);
+        if !is_overdue {
+            let (parts, seen) = ((&self.shelf, &*self.overlay), reign.parted.remove(&hunt.id));
+            let taken_in = follow_partings(parts, (&definition, hunt), seen).await?;
+            let Some(seen) = taken_in else { return Ok(()) };
+            reign.parted.insert(hunt.id, seen);
+        }
         if definition.patience.until_no && !is_overdue {
             let seen = reign.followed.remove(&hunt.id);
             let followed = follow((&self.shelf, &self.overlay), (&definition, hunt), seen).await?;

@@ -13,6 +13,7 @@ pub mod matched;
 pub mod report;
 mod revising;
 pub mod rows;
+mod second_machines;
 pub mod shelf;
 pub mod start;
 pub mod stored;

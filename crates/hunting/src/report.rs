@@ -23,7 +23,7 @@ use tallyproof_tables as tables;
 use super::revising::{OUTGROWN, Wanted};
 use super::shelf::{Loaded, Shelf};
 use super::stored::{Definition, Told, now_s, reasons_key, time};
-use super::wound_back;
+use super::{second_machines, wound_back};
 
 /// A host that has been running for this long should have answered.
 const ANSWERS_WITHIN_S: i64 = 30;
@@ -126,7 +126,9 @@ pub fn describe(
     fleet: &FleetNow,
 ) -> Result<Hunt, Refusal> {
     let is_wound_back = wound_back::is_wound_back(ledger, hunt)?;
-    let (doubted, results) = (shelf.doubted(), loaded.results());
+    let doubted = shelf.doubted() | second_machines::doubted(shelf, loaded, &fleet.registry)?;
+    let results = loaded.results();
+    let unasked = &results.ruled_out & &results.matched;
     let (summary, progress) = (summary(hunt, results.counts()), progress(&results));
     let (lists, owing) =
         (results.terms.lists.clone(), (results.pending.clone(), results.waiting.clone()));
@@ -204,8 +206,15 @@ pub fn describe(
     }
     if !doubted.is_empty() {
         warnings.push(format!(
-            "A no came from {} that may have a copy, which may match: see `tallyproof host clones`.",
+            "A no came from {} that may have a copy, which may match: see `tallyproof host clones`, or ask again if it has since stopped or been given a name of its own.",
             plural(doubted.len(), "host")
+        ));
+    }
+    if !unasked.is_empty() {
+        warnings.push(format!(
+            "It counts {} that had the key of a match, and that new labels keep it from asking. Check each with another question, and then excuse it: {}.",
+            plural(unasked.len(), "machine"),
+            names(unasked.iter().take(HOSTS_PER_VALUE), &fleet.registry)?.join(", ")
         ));
     }
     if !unsettled.is_empty() {

@@ -54,7 +54,7 @@ pub struct Shelf {
     pub fleet: Arc<Fleet>,
     pub leases: Arc<Leases>,
     pub outsiders: Arc<Outsiders>,
-    clones: Arc<Clones>,
+    pub clones: Arc<Clones>,
     builds: Arc<Builds>,
     started: Instant,
     doubted: Mutex<Option<(Instant, Hosts)>>,

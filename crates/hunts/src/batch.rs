@@ -44,9 +44,12 @@ pub struct Batch {
     /// querier of version 1 that met a new variant would stop running every hunt.
     #[serde(deserialize_with = "unless_ended")]
     pub too_old: RoaringBitmap,
+    /// Each host, with a machine that had its key, and whose own labels are outside the hunt's scope.
+    #[serde(deserialize_with = "unless_ended")]
+    pub ruled_out: Vec<(AgentId, AgentId)>,
 }
 
-/// What only a hunt that follows its matches saves.
+/// What a hunt saves as it follows its matches and the fleet.
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Followed {
     /// Those of `matched_again` that have said a no, which has yet to last.

@@ -18,6 +18,7 @@ use tallyproof_serving::refusal::{Ground, Refusal};
 use tallyproof_tables::{self as tables, PENDING, once};
 
 use super::bars::Barred;
+use super::clones::second_machines;
 use super::enrolment_request::{EnrolmentRequest, EnrolmentState, REVOKED};
 use super::registry::{Fleet, LoadedRegistry};
 use super::restore::done_since::{self, DoneSince};
@@ -58,13 +59,16 @@ pub struct Pending {
 }
 
 /// What the token behind an enrolment allows. It is checked again when the edit is applied.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Grant {
     pub max_uses: Option<u32>,
     pub takes_over: Option<AgentId>,
     /// Saved with the version. A registered host is unheard until it has its credentials, so those
     /// must not wait for another write.
     pub hardware: Option<String>,
+    /// The key that the machine gives up for this one. It is saved with the version too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub parts_from: Option<PublicKey>,
 }
 
 /// A row of the table. Only an enrolment by a token has a grant.
@@ -390,6 +394,10 @@ impl Edits {
                     continue;
                 }
                 *uses += 1;
+                if let Some(old) = grant.parts_from {
+                    change =
+                        second_machines::note_parting(change, (&self.fleet, registry), &old, &key);
+                }
                 if let Some(it) = grant.hardware {
                     change = match self.fleet.latest_with_key(registry, &key) {
                         Some(_) => hardware::record_again(&self.ledger, change, &it, key)?,

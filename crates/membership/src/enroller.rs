@@ -89,7 +89,8 @@ impl Enroller {
             self.check_gone(holder, &known.registry, last_sweep).await?;
         }
         let (max_uses, takes_over) = (limits.max_uses, request.takes_over);
-        let grant = Grant { max_uses, takes_over, hardware: application.hardware };
+        let parts_from = application.parting.and_then(|it| it.old_key(&request.key));
+        let grant = Grant { max_uses, takes_over, hardware: application.hardware, parts_from };
         edits.admit(&known, request, token.name, Some(grant)).await
     }
 

@@ -192,7 +192,7 @@ impl Outsiders {
                 .unwrap_or(region);
             let edit = Edit::AddAgent { host: host.clone(), store, region, key };
             let pending = Pending { edit, by: by.into(), action: "host.readmit".into(), subject };
-            let grant = Some(Grant { max_uses: None, takes_over, hardware: None });
+            let grant = Some(Grant { takes_over, ..Grant::default() });
             let row = tables::encode(&Queued { pending, grant, key: None });
             change = Dormancy::begin(change.put(PENDING, &row_key, row), key, None);
             hosts.push(host);

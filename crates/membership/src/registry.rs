@@ -230,6 +230,21 @@ impl Fleet {
         alike.filter(|id| registry.agents[id.index()].host == host).collect()
     }
 
+    /// Those of [`Self::agents_named`] that an excuse of `host` is for. While a machine that has lost the name
+    /// `is_counted`, the excuse is not for the one that has it now.
+    pub fn agents_to_excuse(
+        &self,
+        registry: &Registry,
+        host: &str,
+        is_counted: impl Fn(AgentId) -> bool,
+    ) -> Vec<AgentId> {
+        let named = self.agents_named(registry, host);
+        let holder = named.last().copied().filter(|it| registry.agents[it.index()].until.is_none());
+        let former = named.iter().copied().filter(|&it| self.successor(registry, it) != holder);
+        let former = Vec::from_iter(former);
+        if former.iter().copied().any(is_counted) { former } else { named }
+    }
+
     /// The last agent to have enrolled with `key`. If that entry has ended, the key was revoked.
     pub fn latest_with_key(&self, registry: &Registry, key: &PublicKey) -> Option<AgentId> {
         self.agents_with_key(registry, key).pop()

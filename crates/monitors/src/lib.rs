@@ -170,8 +170,10 @@ pub async fn excuse(
     name: &str,
     excuse: Excuse,
 ) -> Result<(), Refusal> {
-    let named = excuse.clone();
-    let hosts = run_queued(move || waivers::hosts_of(&fleet, &named)).await?;
+    ledger.sync(ledger_deadline()).await?;
+    fleet.current().await;
+    let (copy, monitor, named) = (ledger.clone(), name.to_owned(), excuse.clone());
+    let hosts = run_queued(move || waivers::hosts_of((&copy, &fleet), &monitor, &named)).await?;
     change(ledger, name, |old| {
         waivers::grant(ledger, by, old.ok_or_else(|| missing(name))?, (&excuse, &hosts))
     })

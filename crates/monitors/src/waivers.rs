@@ -20,15 +20,24 @@ use super::stored::{STATES, Stored};
 
 const MAX_NAMES: usize = 1000;
 
-/// The hosts that `excuse` names, with all that have had those names or been in those stores.
-pub fn hosts_of(fleet: &Fleet, Excuse { hosts, stores }: &Excuse) -> Result<AgentSet, Refusal> {
+/// The hosts that `excuse` names to a monitor, with all that have been in those stores.
+pub fn hosts_of(
+    (ledger, fleet): (&Ledger, &Fleet),
+    monitor: &str,
+    Excuse { hosts, stores }: &Excuse,
+) -> Result<AgentSet, Refusal> {
     if !(1..=MAX_NAMES).contains(&(hosts.len() + stores.len())) {
         return Err(Refusal::bad_request(format!("name from 1 to {MAX_NAMES} hosts and stores")));
     }
     let registry = fleet.registry();
     let unknown = |kind, name| Refusal::not_found(format!("no enrolled {kind} is named {name:?}"));
+    let Memory { matches, cleared, waived, .. } = Memory::read(ledger, monitor)?;
+    let (matches, waived) = (matches.unwrap_or_default(), waived.unwrap_or_default());
+    let is_awaited = |agent| cleared.as_ref().is_some_and(|it| !it.contains(agent));
+    let is_counted =
+        |agent| (matches.contains(agent) || is_awaited(agent)) && !waived.contains(agent);
     let host = |name| {
-        Some(fleet.agents_named(&registry, name))
+        Some(fleet.agents_to_excuse(&registry, name, is_counted))
             .filter(|it| !it.is_empty())
             .ok_or_else(|| unknown("host", name))
     };

@@ -113,6 +113,8 @@ tables! {
     STRAYS = "stray-runs", KeptLatest("runs that were heard without leave"), ByItself;
     /// By the host's key. See [`tallyproof_membership::clones::successors`].
     SUCCESSORS = "successor-runs", KeptLatest("runs that left another open"), ByItself;
+    /// Empty rows, by the key that was shared and any new one. See [`tallyproof_membership::clones::second_machines`].
+    SECOND_MACHINES = "second-machines", KeptLatest("second machines that had a host's key"), ByItself;
     /// Clones' reports of themselves, and open runs, by their key and run. See [`tallyproof_membership::clones`].
     CLONES = "clones", Kept, Dropped;
     /// One row, with the relays that every querier is to ping. See [`tallyproof_membership::healing`].

@@ -4,13 +4,15 @@ use roaring::RoaringBitmap;
 use tallyproof_registry::AgentId;
 use tallyproof_sketch::values::HOSTS_PER_VALUE;
 
-use super::Results;
+use super::{Results, hosts_with};
 use crate::batch::Followed;
 use crate::row::RowState;
 use crate::terms::{HuntId, Tags, Terms};
 
 /// After this long, no querier asks as it did before a batch.
 const READ_BY_ALL_WITHIN_S: i64 = 5;
+const RULED_OUT: &str =
+    "it had the key of another of the hunt's hosts, and its new labels rule it out";
 
 impl Results {
     /// Each is in one state.
@@ -43,13 +45,18 @@ impl Results {
     }
 
     /// For the host of a row in this batch: what its machine is now, and how that row's match stands.
-    pub fn present(&self, mut agent: AgentId, batch: usize) -> (AgentId, RowState) {
-        while let Some(&next) = self.successors.get(&agent) {
-            agent = next;
-        }
+    pub fn present(&self, first: AgentId, batch: usize) -> (AgentId, RowState) {
+        let ids = |agent| std::iter::successors(Some(agent), |it| self.successors.get(it).copied());
+        let last_id = |agent| ids(agent).last().unwrap_or(agent);
+        let agent = last_id(first);
         if self.last_rows.get(&agent).is_some_and(|&last| batch < last) {
             return (agent, RowState::Cleared);
         }
+        // The row may be of any machine that had the key.
+        let heirs =
+            ids(first).flat_map(|it| self.heirs.range((it, AgentId(0))..=(it, AgentId(!0))));
+        let mut machines = [agent].into_iter().chain(heirs.map(|it| last_id(it.1)));
+        let agent = machines.find(|it| self.matched.contains(it.0)).unwrap_or(agent);
         let states = [
             (&self.matched, RowState::Matched),
             (&self.not_matched, RowState::Cleared),
@@ -91,6 +98,18 @@ impl Results {
             self.pending |= said_no;
             (self.saying_no, self.rests) = Default::default();
             self.drop_unsaved();
+        }
+    }
+
+    /// Either machine may be the one that matched, and this one cannot say no.
+    pub(super) fn rule_out(&mut self, host: AgentId, parted: AgentId) {
+        self.ruled_out.insert(parted.0);
+        if self.patience.until_no && self.ever_matched.contains(host.0) {
+            self.heirs.insert((host, parted));
+            self.count_as_matches(&[parted.0].into());
+        } else {
+            hosts_with(&mut self.failures, RULED_OUT.into()).insert(parted.0);
+            self.failed.insert(parted.0);
         }
     }
 

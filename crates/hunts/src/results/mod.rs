@@ -6,7 +6,7 @@
 mod following;
 mod taking;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use indexmap::IndexSet;
 use roaring::RoaringBitmap;
@@ -79,6 +79,8 @@ pub struct Results {
     pub unsettled: RoaringBitmap,
     pub failed: RoaringBitmap,
     pub pending: RoaringBitmap,
+    /// These are never asked, since they would say no by their labels alone. See [`Batch::ruled_out`].
+    pub ruled_out: RoaringBitmap,
     pub waiting: HashMap<AgentId, Wait>,
     pub texts: Texts,
     /// The failed hosts, by the cause.
@@ -113,6 +115,8 @@ pub struct Results {
     saying_no: HashMap<AgentId, i64>,
     /// What each host that has matched has become.
     successors: HashMap<AgentId, AgentId>,
+    /// Each host that has matched, with those of `ruled_out` that had its key.
+    heirs: BTreeSet<(AgentId, AgentId)>,
     /// How many reasons each waiting host has given.
     reasons: HashMap<AgentId, u8>,
     /// For each batch, how many rows there are after it.
@@ -164,6 +168,8 @@ impl Results {
             noes: BTreeMap::new(),
             saying_no: HashMap::new(),
             successors: HashMap::new(),
+            ruled_out: RoaringBitmap::new(),
+            heirs: BTreeSet::new(),
             terms,
             patience,
             matched,
@@ -309,6 +315,7 @@ impl Results {
             followed,
             oldest_believed,
             too_old,
+            ruled_out,
         } = batch;
         if oldest_believed.is_none() && !self.earlier_terms.is_empty() {
             self.outdated_batches.insert(self.next_batch() as u32);
@@ -350,6 +357,7 @@ impl Results {
                 self.forget(agent);
             }
         }
+        ruled_out.into_iter().for_each(|(host, parted)| self.rule_out(host, parted));
         self.follow(at_s, followed);
         self.rows.push(rows);
         self.history.push((at_s, self.counts()));

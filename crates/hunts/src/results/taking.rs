@@ -20,7 +20,8 @@ const STILL_A_MATCH: Outcome<Kept<Element>> = Outcome::Match(Kept::Nothing, None
 impl Results {
     /// Whether the host has yet to give its last word.
     pub fn follows(&self, AgentId(host): AgentId) -> bool {
-        self.pending.contains(host) || self.not_final().any(|it| it.contains(host))
+        let owes = self.pending.contains(host) || self.not_final().any(|it| it.contains(host));
+        owes && !self.ruled_out.contains(host)
     }
 
     /// The hosts that have answered, and are asked again.
@@ -57,7 +58,7 @@ impl Results {
     pub fn wake(&mut self, now_s: i64) -> RoaringBitmap {
         self.rests.retain(|_, until_s| now_s < *until_s);
         let owing = self.not_final().fold(self.pending.clone(), |all, it| all | it);
-        owing - RoaringBitmap::from_iter(self.rests.keys().map(|it| it.0))
+        owing - &self.ruled_out - RoaringBitmap::from_iter(self.rests.keys().map(|it| it.0))
     }
 
     /// How many hosts have answered, and have yet to give their last word.

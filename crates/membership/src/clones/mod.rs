@@ -7,6 +7,7 @@
 mod doubts;
 mod listening;
 pub mod open_runs;
+pub mod second_machines;
 mod strays;
 pub mod successors;
 mod unjudged;
@@ -27,12 +28,13 @@ use tallyproof_serving::callers;
 use tallyproof_serving::deadlines::ledger_deadline;
 use tallyproof_serving::refusal::Refusal;
 use tallyproof_serving::supervisor::Supervisor;
-use tallyproof_tables::{self as tables, CLONES, NEWCOMERS};
+use tallyproof_tables::{self as tables, CLONES, NEWCOMERS, SECOND_MACHINES};
 
 pub use self::doubts::Doubts;
 use self::doubts::ListedHosts;
 use self::listening::Listening;
 pub use self::listening::{Finding, Newcomer};
+use self::second_machines::{SecondMachine, replaced_row, seen_row};
 use self::strays::Strays;
 use self::unjudged::Unjudged;
 use super::leases::Leases;
@@ -68,6 +70,7 @@ pub struct Clones {
     leases: Mutex<(Revision, Table)>,
     /// The hosts that these rows are about, in this version of the registry.
     listed_hosts: Mutex<(Rows, u32, Arc<ListedHosts>)>,
+    second_machines: second_machines::Cache,
 }
 
 /// Each row's key and revision, in order of key.
@@ -127,6 +130,7 @@ impl Clones {
             unrenewed,
             leases,
             listed_hosts: Mutex::default(),
+            second_machines: <_>::default(),
         }
     }
 
@@ -263,11 +267,12 @@ impl Clones {
     }
 
     /// Begins, renews or ends a clone's lease. One that has ended stays as a row for a lease's
-    /// length, so that a slow report cannot begin it again.
+    /// length, so that a slow report cannot begin it again. `replaced` is the clone's own key, if another
+    /// machine has taken its name.
     pub async fn record(
         &self,
         AgentEntry { host, key, .. }: &AgentEntry,
-        report: CloneReport,
+        (report, replaced): (CloneReport, Option<PublicKey>),
         address: String,
     ) -> Result<(), Refusal> {
         let (row_key, now) = (row_key(key, report.run), tables::now());
@@ -281,7 +286,7 @@ impl Clones {
         // All that find no room share one more lease, which none of them can end for the others.
         let is_crowded = report.running && held.len() >= MAX_PER_HOST && find(&row_key).is_none();
         let row_key = if is_crowded { format!("{}/more", key.0) } else { row_key };
-        let (change, since) = match find(&row_key) {
+        let (mut change, since) = match find(&row_key) {
             Some(own) if !own.report.running => return Ok(()),
             None if !report.running && held.len() >= MAX_PER_HOST => return Ok(()),
             _ if !report.running => {
@@ -302,6 +307,19 @@ impl Clones {
                 (tables::audited(&self.own_name, "host.clone", &subject), now)
             }
         };
+        // On other hardware, a copy has never answered for the host.
+        if report.sign == Sign::HeardElsewhere {
+            change = change.put(SECOND_MACHINES, &seen_row(key), "");
+        }
+        // It ran as the host and never handed over, which stopping it does not change.
+        if let Some(replaced) = replaced
+            && !self.second_machines()?.iter().any(|it| it.of == replaced && it.own_key.is_some())
+        {
+            let report = CloneReport { sign: Sign::OpenRun, running: true, ..report.clone() };
+            let open = Lease { key: *key, report, address: address.clone(), since, renewed: now };
+            let row = replaced_row(key, &replaced);
+            change = change.put(CLONES, &row, tables::encode(&open));
+        }
         let lease = Lease { key: *key, report, address, since, renewed: now };
         self.ledger
             .change(change.put(CLONES, &row_key, tables::encode(&lease)), ledger_deadline())
@@ -312,6 +330,7 @@ impl Clones {
     /// Ends a host's open runs, and the leases of its clones. Any that is still running reports itself again.
     pub async fn dismiss(&self, host: &AgentEntry, by: &str) -> Result<(), Refusal> {
         let change = tables::audited(by, "host.dismiss-clones", &host.host);
+        let change = change.delete(SECOND_MACHINES, &seen_row(&host.key));
         let rows = self.rows_of(&host.key)?;
         let change = rows.iter().fold(change, |change, (key, _)| change.delete(CLONES, key));
         self.strays.settle(self.strays.of(&host.key)?).await?;
@@ -344,6 +363,11 @@ impl Clones {
         let mut clones: Vec<_> = running().filter(is_shown).filter_map(listed).collect();
         clones.sort_by_key(|(id, clone)| (*id, clone.since));
         clones
+    }
+
+    /// In order of revision.
+    pub fn second_machines(&self) -> Result<Arc<[SecondMachine]>, Refusal> {
+        self.second_machines.read(&self.ledger)
     }
 
     /// For a question that was put to the fleet at `asked`. A doubt is about a key, and the sweep may know

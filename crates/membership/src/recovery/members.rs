@@ -157,7 +157,7 @@ impl Members<'_> {
         let with_key = |key| KeptHost { key, ..kept.clone() };
         match self.entry_of(&earlier[0]) {
             Some((id, entry)) if entry.host == kept.host => {
-                let grant = Some(Grant { max_uses: None, takes_over: Some(id), hardware: None });
+                let grant = Some(Grant { takes_over: Some(id), ..Grant::default() });
                 let next = with_key(*earlier.get(1).unwrap_or(&kept.key));
                 Queued { grant, ..self.placing(&next, None, wanted) }
             }
@@ -209,7 +209,7 @@ impl Members<'_> {
         let edit = Edit::AddAgent { host, store, region, key: kept.key };
         // An admin had let it back in after its entry ended.
         let ended = id.filter(|&id| entry(id).until.is_some());
-        let grant = ended.map(|_| Grant { max_uses: None, takes_over: ended, hardware: None });
+        let grant = ended.map(|_| Grant { takes_over: ended, ..Grant::default() });
         Queued { grant, ..queued(edit, "host.readmit", subject) }
     }
 

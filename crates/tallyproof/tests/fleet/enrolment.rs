@@ -232,7 +232,7 @@ fn a_reimaged_host_gets_its_name_back_only_as_its_tokens_rule_allows() {
 }
 
 /// Enrols `spare`, which is clean, under the name of `h0`, which has switched off.
-fn replace_h0(rig: &Rig) {
+pub fn replace_h0(rig: &Rig) {
     let any = token(rig, "any", &["--reimage", "any-hardware"]);
     assert_says(enrol(rig, &any, "spare", &["--host", "h0", "--store", "s0"]), "This host is h0");
     fs::create_dir(rig.path("spare/facts")).unwrap();

@@ -58,6 +58,7 @@ mod revocation;
 mod rig;
 mod roll_call;
 mod rollbacks;
+mod second_machines;
 mod seen;
 mod sensitive;
 mod settings;

@@ -31,11 +31,11 @@ fn a_hunts_stored_rows_change_only_with_their_versions() {
 fn a_batch_of_version_1_is_the_start_of_one_of_version_2() {
     let batch: Batch = examples().one();
     assert!(batch.followed.revised.is_some() && batch.oldest_believed.is_some());
-    let added = (&batch.followed, batch.oldest_believed, &batch.too_old);
+    let added = (&batch.followed, batch.oldest_believed, &batch.too_old, &batch.ruled_out);
     let added = postcard::to_stdvec(&added).unwrap();
     let whole = postcard::to_stdvec(&batch).unwrap();
     let old: Batch = postcard::from_bytes(whole.strip_suffix(&added[..]).unwrap()).unwrap();
-    let (followed, oldest_believed, too_old) = Default::default();
-    let expected = Batch { followed, oldest_believed, too_old, ..batch };
+    let (followed, oldest_believed, too_old, ruled_out) = Default::default();
+    let expected = Batch { followed, oldest_believed, too_old, ruled_out, ..batch };
     assert_eq!(format!("{old:?}"), format!("{expected:?}"));
 }

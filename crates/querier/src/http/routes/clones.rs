@@ -46,7 +46,7 @@ pub async fn report(
     State(leases): State<Arc<Leases>>,
     State(clones): State<Arc<Clones>>,
     Extension(connection): Extension<Arc<Connection>>,
-    EnrolledOrReplaced { member, is_replaced, .. }: EnrolledOrReplaced,
+    EnrolledOrReplaced { member, key, is_replaced }: EnrolledOrReplaced,
     Body(mut report): Body<CloneReport>,
 ) -> Result<Json<CloneNoted>, Refused> {
     let Member::Agent(agent) = member else {
@@ -63,6 +63,7 @@ pub async fn report(
     report.machine = report.machine.chars().filter(is_plain).take(MAX_MACHINE_CHARS).collect();
     let (registry, address) = (fleet.registry(), connection.source.to_string());
     let (clone, is_running) = (Newcomer { agent, run: report.run }, report.running);
+    let report = (report, is_replaced.then_some(key));
     let recorded = clones.record(&registry.agents[agent.index()], report, address).await;
     match recorded {
         Err(_) if is_running => clones.note_unsaved(clone),

@@ -48,7 +48,8 @@ pub struct Enrolled(pub Member, pub PublicKey);
 pub struct EnrolledOrReplaced {
     /// For an agent that was replaced, this is the one that has its name now.
     pub member: Member,
-    key: PublicKey,
+    /// The caller's own.
+    pub key: PublicKey,
     pub is_replaced: bool,
 }
 
