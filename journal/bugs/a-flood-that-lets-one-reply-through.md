@@ -19,4 +19,4 @@
 
 **Still open.** If relays hide a host while a flood takes most of the path with no relay, the answer can be `verified` without it, and not say that the path was down. The host is listed.
 
-**Tried since, and taken out.** Demanding two datagrams from any of a store's hosts, and asking neighbours until then, passes the second test. But in `direct/half-flooded-3-hidden`, over 24 fleets from seed 7,200, one answer missed both with it and without, and the median wait rose from 0.89 s to 1.14 s. It also made a resumed sweep's answer `incomplete` in `a_successor_keeps_what_the_path_with_no_relay_had_brought_and_the_tries_that_hosts_have_had`. Any such number only moves the limit, since a flood can let that many through.
+**Tried since, and taken out.** Demanding two datagrams from any of a store's hosts, and asking neighbours until then, passes the second test. But in `direct/half-flooded-3-hidden`, over 24 fleets from seed 7,200, one answer missed with it, and one without. The median wait was 1.14 s against 0.89 s, in a build that had other changes too. Any such number only moves the limit, since a flood can let that many through.

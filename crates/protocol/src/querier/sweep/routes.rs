@@ -78,7 +78,7 @@ fn occupants(task: &Task, topology: &Topology) -> Option<Vec<Occupant>> {
     let part = topology.part_index(task.part)?;
     let hosts = requests.iter().map(|it| topology.host(part, it.0).0);
     let hosts = hosts.map(|it| (it, &topology.registry.agents[it.index()]));
-    let has_any_joined = hosts.clone().any(|it| it.1.since > 0);
+    let has_any_joined = hosts.clone().any(|it| it.1.since > 1);
     has_any_joined.then(|| hosts.map(|(id, it)| Occupant::new(id, &it.key)).collect())
 }
 
