@@ -206,11 +206,15 @@ pub async fn store_config(
         true => Some(WHEN_AHEAD_S),
         false => unlinked.then(|| presence.record_unlinked(agent)),
     };
-    let latest_notice = leases.latest(agent).map(|entry| entry.notice());
+    let latest = leases.latest(agent);
+    let latest_notice = latest.map(|entry| entry.notice());
     let mut reply = CheckIn { recorded, again_in_s, latest_notice, ..newest.check_in(agent)? };
     let latest_turn = run.zip(turn).and_then(|(run, turn)| leases.take_turn(agent, run, turn));
     reply.latest_turn = latest_turn.unwrap_or_default();
-    reply.wants_notice = clones.has_a_stray(agent);
+    // Only a notice shows that a restore has lost no later run of a virtual machine. Without one, its next
+    // copy would leave a run open that no secret can end.
+    let is_unproven = run.is_some() && latest.is_some_and(|it| leases.predates_a_restore(&it));
+    reply.wants_notice = is_unproven || clones.has_a_stray(agent);
     let url = |name| Some(config.peers.iter().find(|it| it.name == name)?.url.clone());
     reply.querier_urls = newest.registry.queriers.iter().map(|it| url(&*it.name)).collect();
     let is_removed =

@@ -8,7 +8,10 @@ use serde_json::json;
 use tallyproof_ledger::{Change, Table};
 use tallyproof_registry::Bytes;
 
-use super::{assert_it_may_match, await_a_match, await_its_no, clones, guest, guest_with};
+use super::{
+    assert_it_may_match, await_a_match, await_its_no, check_in, clones, guest, guest_with,
+    run_until_it_has_its_own_identity,
+};
 use crate::clones::{configure, install};
 use crate::forgetting::copy_of;
 use crate::regaining::{operator, pass_all_on, restore_whole};
@@ -87,6 +90,25 @@ fn the_successor_of_a_dismissed_run_says_no_by_itself_if_it_runs_through_a_resto
     replace_and_dismiss(&mut rig);
     rig.set_facts("copy", json!({ "patch": "7.3" }));
     restore_whole(&mut rig);
+    await_its_no(&rig);
+}
+
+#[test]
+fn a_guest_that_ran_through_a_restore_says_no_again_once_its_copy_has_another_key() {
+    let mut rig = guest();
+    back_up_again(&rig);
+    let serial = |rig: &Rig| check_in(rig, "h2", "").latest_notice.map(|it| it.serial);
+    let of_backup = serial(&rig);
+    restore_whole(&mut rig);
+    eventually("it has given notice again", || {
+        rig.ask("false");
+        serial(&rig) > of_backup
+    });
+    rig.signal("h2", Signal::STOP);
+    copy_of(&rig, "h2", "copy");
+    run_until_it_has_its_own_identity(&mut rig, "copy");
+    rig.signal("h2", Signal::CONT);
+    eventually("no run is open", || clones(&rig) == json!([]));
     await_its_no(&rig);
 }
 
