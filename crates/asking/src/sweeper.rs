@@ -50,6 +50,7 @@ const HEARS_OF_HANDOVER_WITHIN: Duration = Duration::from_millis(300);
 const CATCHES_UP_WITHIN: Duration = Duration::from_millis(100);
 const PASS_ON_NEWCOMERS_EVERY: Duration = Duration::from_secs(1);
 const COPY_PATHS_AGAIN_AFTER: Duration = Duration::from_secs(2);
+const BORROW_PATHS_EVERY: Duration = Duration::from_secs(10);
 const COPY_AGAIN_AFTER: Duration = Duration::from_millis(500);
 const FOLLOW_PACE_EVERY: Duration = Duration::from_millis(500);
 /// One read of the progress serves all the questions that look within this time. With a call for each, a
@@ -105,6 +106,8 @@ enum Call {
     DirectPath(AgentId),
     KnownPaths,
     AllProgress,
+    /// Unlike `KnownPaths`, these may lack many hosts.
+    PathsSoFar,
 }
 
 /// A host that sweeps may have missed, and that has just called a querier.
@@ -444,6 +447,17 @@ impl Sweeper {
                 self.overlay.tell(|querier, _, _| querier.restore_paths(known)).await;
             }
         }
+        // If all have lost them, a knock that this querier missed has most likely reached another.
+        while known_paths::are_lacking(&self.overlay).await {
+            for peer in self.ledger.other_queriers() {
+                let call = encode_call(&Call::PathsSoFar);
+                let reply = self.ledger.call_peer(peer, call, ledger_deadline()).await;
+                if let Some(known) = reply.ok().and_then(|it| decode(&it)) {
+                    self.overlay.tell(|querier, _, _| querier.borrow_paths(known)).await;
+                }
+            }
+            tokio::time::sleep(BORROW_PATHS_EVERY).await;
+        }
     }
 
     /// Tells each sweeper of the agents that asked this querier while there was none.
@@ -690,6 +704,7 @@ impl Sweeper {
             Call::AllProgress => encode(Some(self.overlay.progress().await)),
             Call::DirectPath(agent) => encode(self.direct_path_here(agent).await),
             Call::KnownPaths => encode(known_paths::whole(&self.overlay).await),
+            Call::PathsSoFar => encode(self.overlay.read(|it| it.known_paths()).await.ok()),
             Call::VersionInForce => encode(self.fleet.in_force()),
         }
     }

@@ -2,6 +2,7 @@
 //!
 //! Hosts knock only every 25 s, and a knock may be lost. A querier that has neither this file nor the
 //! leader's addresses cannot ask hosts that relays hide, so it verifies few answers until they knock.
+//! Meanwhile it borrows whatever its last run and the other queriers have learned.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -18,6 +19,8 @@ use tokio::sync::oneshot;
 use crate::Overlay;
 
 const FILE: &str = "paths.bin";
+/// For the addresses of a run in which hosts have not all had the time to knock.
+const PARTIAL_FILE: &str = "some-paths.bin";
 
 /// The whole file is written at once, so a larger fleet's is written less often.
 const PAUSE: Duration = Duration::from_secs(1);
@@ -25,13 +28,17 @@ const PAUSE_PER_HOST: Duration = Duration::from_micros(100);
 
 /// Gives the protocol the saved addresses, and then saves them whenever they change.
 pub async fn keep(tasks: &Supervisor, data_dir: &Path, overlay: Arc<Overlay>) {
-    let path = data_dir.join(FILE);
-    if let Some(known) = files::read(&path).ok().and_then(|it| postcard::from_bytes(&it).ok()) {
+    let read = |name| postcard::from_bytes(&files::read(&data_dir.join(name)).ok()?).ok();
+    if let Some(known) = read(FILE) {
         overlay.tell(move |querier, _, _| querier.restore_paths(known)).await;
     } else {
         overlay.tell(|querier, _, _| querier.lose_paths()).await;
+        if let Some(known) = read(PARTIAL_FILE) {
+            overlay.tell(|querier, _, _| querier.borrow_paths(known)).await;
+        }
     }
-    tasks.spawn(async { _ = save(path, overlay).await });
+    let data_dir = data_dir.to_owned();
+    tasks.spawn(async { _ = save(data_dir, overlay).await });
 }
 
 /// A fleet that has never been asked anything is new, and has lost no addresses.
@@ -44,27 +51,31 @@ pub async fn begin_if_new(ledger: &Ledger, overlay: &Overlay) {
 
 /// The addresses, unless hosts have yet to knock since those were lost.
 pub async fn whole(overlay: &Overlay) -> Option<Vec<Option<Contact>>> {
-    let (reply, known) = oneshot::channel();
-    overlay
-        .tell(|it, now, _| _ = reply.send((!it.lacks_paths(now)).then(|| it.known_paths())))
-        .await;
-    known.await.ok()?
+    (!are_lacking(overlay).await).then_some(())?;
+    overlay.read(|it| it.known_paths()).await.ok()
 }
 
-async fn save(path: PathBuf, overlay: Arc<Overlay>) -> Result<(), Refusal> {
-    let (mut saved, mut pause) = (0, PAUSE);
+pub async fn are_lacking(overlay: &Overlay) -> bool {
+    let (reply, are_lacking) = oneshot::channel();
+    overlay.tell(|it, now, _| _ = reply.send(it.lacks_paths(now))).await;
+    are_lacking.await.unwrap_or(true)
+}
+
+async fn save(data_dir: PathBuf, overlay: Arc<Overlay>) -> Result<(), Refusal> {
+    let (mut saved, mut pause) = (None, PAUSE);
     loop {
         tokio::time::sleep(pause).await;
+        let file = if are_lacking(&overlay).await { PARTIAL_FILE } else { FILE };
         let changes = overlay.read(|it| it.path_changes()).await?;
-        if changes == saved {
+        if changes == 0 || saved == Some((file, changes)) {
             continue;
         }
-        let Some(known) = whole(&overlay).await else { continue };
+        let known = overlay.read(|it| it.known_paths()).await?;
         pause = PAUSE + PAUSE_PER_HOST * known.len() as u32;
-        let path = path.clone();
+        let path = data_dir.join(file);
         let write = move || files::write_synced(&path, &postcard::to_stdvec(&known)?);
         match run_blocking(write).await {
-            Ok(()) => saved = changes,
+            Ok(()) => saved = Some((file, changes)),
             // The ledger reports a disk that fails.
             Err(error) => tracing::debug!("{error:#}"),
         }

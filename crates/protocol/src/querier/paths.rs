@@ -155,6 +155,7 @@ impl Paths {
         };
         let (contact, secret) = (Contact { address, segment }, self.secret);
         self.first_knock_at.get_or_insert(now);
+        *self.slot(agent) = self.own(agent);
         let known = self.of(agent).map(|it| it.contact);
         let new = Path { round_trip_ms, knocked_at: Some(now), ..Path::to(contact) };
         let path = self.slot(agent).get_or_insert(new);
@@ -236,7 +237,7 @@ impl Paths {
         agent: AgentId,
         topology: &Topology,
     ) -> bool {
-        let saved = match self.of(agent) {
+        let saved = match self.own(agent) {
             Some(Path { knocked_at: Some(_), known_since, unanswered, .. }) => {
                 let was_in_use = self.in_use(ran_at.unwrap_or_default(), agent, topology).is_some();
                 return was_in_use && known_since <= asked_at && unanswered < KNOCKS_WHEN_ONE_WAY;
@@ -257,7 +258,7 @@ impl Paths {
 
     /// Whether it has any address for the host, however old.
     pub fn knows(&self, agent: AgentId) -> bool {
-        self.of(agent).is_some()
+        self.own(agent).is_some()
     }
 
     /// The median round trip of some of these hosts. No relay has a part in it.
@@ -337,6 +338,11 @@ impl Paths {
     fn of(&self, agent: AgentId) -> Option<Path> {
         *self.hosts.get(agent.index())?
     }
+
+    /// Leaves out a path that is only [borrowed](Querier::borrow_paths).
+    fn own(&self, agent: AgentId) -> Option<Path> {
+        self.of(agent).filter(|it| it.knocked_at.is_some() || !self.were_lost)
+    }
 }
 
 impl Topology {
@@ -400,7 +406,7 @@ impl Querier {
             let is_early = started_at < self.paths.learned_at(seats);
             let unheard = topology.agents(part, receipts.seats(part, Presence::Unheard) & scope);
             let is_new = |it: Path| it.knocked_at.is_some() && started_at < it.known_since;
-            unheard.filter(|&it| is_early && self.paths.of(it).is_none_or(is_new)).count()
+            unheard.filter(|&it| is_early && self.paths.own(it).is_none_or(is_new)).count()
         };
         (self.paths.were_lost || self.fleet.runs.of_backup.is_some()) && {
             let unknown: usize = scope.seats.iter().enumerate().map(unknown).sum();
@@ -413,9 +419,10 @@ impl Querier {
         self.paths.were_lost = true;
     }
 
-    /// Whether [`Self::known_paths`] still lacks many of those, and so must not be saved or passed on.
+    /// Whether [`Self::known_paths`] still lacks many of those, and so is fit only for [`Self::borrow_paths`].
     pub fn lacks_paths(&self, now: Time) -> bool {
-        self.paths.were_lost && now < self.paths.learned_at(0)
+        let Paths { were_lost, first_knock_at, .. } = self.paths;
+        were_lost && (first_knock_at.is_none() || now < self.paths.learned_at(0))
     }
 
     /// Each host's contact, by agent ID. Save them for [`Self::restore_paths`].
@@ -425,7 +432,7 @@ impl Querier {
 
     /// Where the host last knocked from.
     pub fn direct_address(&self, agent: AgentId) -> Option<SocketAddr> {
-        self.paths.of(agent).map(|it| it.contact.address)
+        self.paths.own(agent).map(|it| it.contact.address)
     }
 
     /// It rises whenever [`Self::known_paths`] may have changed.
@@ -435,7 +442,14 @@ impl Querier {
 
     /// Takes an earlier run's contacts, or another querier's, for the hosts that have yet to knock here.
     pub fn restore_paths(&mut self, known: Vec<Option<Contact>>) {
-        (self.paths.changes, self.paths.were_lost) = (self.paths.changes + 1, false);
+        self.paths.were_lost = false;
+        self.borrow_paths(known);
+    }
+
+    /// The same for the contacts of a run that had lost them too. They are only worth trying: a host's
+    /// silence at one is no reason to verify an answer without it.
+    pub fn borrow_paths(&mut self, known: Vec<Option<Contact>>) {
+        self.paths.changes += 1;
         for (agent, contact) in (0..).zip(known).filter_map(|(n, it)| Some((AgentId(n), it?))) {
             let own = *self.paths.slot(agent).get_or_insert(Path::to(contact));
             if own.knocked_at.is_none() && own.contact.address != contact.address {

@@ -154,6 +154,42 @@ fn a_restarted_querier_asks_hidden_hosts_where_they_last_knocked() {
     assert_exactly(&world.ask("n % 71 == 0 && n < 700"), 10);
 }
 
+/// The answer of a querier that has just lost the addresses, and borrows them with hosts 0 to 9 at this port.
+fn with_borrowed_addresses(port: Option<u16>, question: &str) -> Answer {
+    let mut world = World::with_stores(300, 6, 8, 3, 10);
+    world.loss = 0.0;
+    open_quickly(&mut world);
+    let mut known = world.querier.known_paths();
+    for address in known[..10].iter_mut().flatten().map(|it| &mut it.address) {
+        address.set_port(port.unwrap_or(address.port()));
+    }
+    world.restart_querier(2);
+    world.querier.lose_paths();
+    world.querier.borrow_paths(known);
+    assert!(world.querier.lacks_paths(world.now));
+    hide(&mut world, |n| n < 3);
+    world.ask(question)
+}
+
+#[test]
+fn a_querier_that_has_lost_the_addresses_asks_hidden_hosts_at_borrowed_ones() {
+    assert_exactly(&with_borrowed_addresses(None, "n < 100"), 100);
+}
+
+#[test]
+fn silence_at_a_borrowed_address_verifies_no_small_count() {
+    assert_eq!(with_borrowed_addresses(Some(60_000), "n < 3").status, Status::Incomplete);
+}
+
+#[test]
+// Known bug (misleading): journal/bugs/r4-hidden-while-addresses-are-relearned.md
+#[should_panic(expected = "a verified count lacks a match")]
+fn no_match_is_hidden_from_a_large_count_before_its_first_knock() {
+    let answer = with_borrowed_addresses(Some(60_000), "n < 100");
+    let is_honest = answer.status != Status::Verified || answer.count == Some(100);
+    assert!(is_honest, "a verified count lacks a match");
+}
+
 #[test]
 fn an_answer_says_that_the_path_was_down_for_a_host_that_has_never_knocked() {
     let mut world = World::with_stores(300, 6, 8, 3, 11);
