@@ -10,8 +10,6 @@ use tallyproof_sketch::{AgentSet, LateRecord, QueryId, Sketch, Statement};
 
 use super::rows::LateMatches;
 
-const INTERRUPTED: &str = "the querier was interrupted while it listened for late hosts, or a \
-    store was too slow to be asked in full";
 const NOT_FOLLOWED: &str = "some unheard hosts were taken to be off, and were not listened for";
 
 /// What a record needs of its answer.
@@ -56,7 +54,7 @@ impl Followed {
                 || followed.iter().any(|it| it.binary_search(&agent).is_ok())
         };
         let reason = match self.silent.iter().all(is_covered) {
-            true => (!late.is_complete).then_some(INTERRUPTED),
+            true => late.gap,
             false => Some(NOT_FOLLOWED),
         };
         let is_listed = |&agent: &AgentId| self.silent.contains(agent);
@@ -115,7 +113,7 @@ mod tests {
     }
 
     /// Hosts 0 and 1 match, 2 and 3 fail, 4 and 5 say no, and 6 stays silent.
-    fn late(is_complete: bool) -> Late {
+    fn late(gap: Option<&'static str>) -> Late {
         let key = SecretKey::from_seed([1; 32]).public();
         let mut registry = Registry::new(key, Settings::default());
         let store = registry.add_store("s0".into());
@@ -131,7 +129,7 @@ mod tests {
             failed,
             not_matched,
             silent,
-            is_complete,
+            gap,
             had_only_new_routes: false,
         }
     }
@@ -142,7 +140,7 @@ mod tests {
 
     #[test]
     fn only_a_match_is_taken_from_a_host_that_has_a_clone() {
-        let record = followed(&[0, 1, 2, 3, 4, 5, 6, 7], &[1, 3, 5, 7]).record(&mut late(true));
+        let record = followed(&[0, 1, 2, 3, 4, 5, 6, 7], &[1, 3, 5, 7]).record(&mut late(None));
         assert_eq!(lists(&record), ["h0 h1", "h2", "h4"]);
         assert_eq!((record.heard, record.complete), (4, true));
     }
@@ -151,12 +149,12 @@ mod tests {
     fn a_late_no_of_an_agent_that_is_too_old_is_a_failure() {
         let too_old = ids(&[1, 5]).into_iter().collect();
         let followed = Followed { too_old, ..followed(&[0, 1, 2, 3, 4, 5], &[]) };
-        assert_eq!(lists(&followed.record(&mut late(true))), ["h0 h1", "h2 h3 h5", "h4"]);
+        assert_eq!(lists(&followed.record(&mut late(None))), ["h0 h1", "h2 h3 h5", "h4"]);
     }
 
     #[test]
     fn a_record_names_only_hosts_that_its_answer_lists_as_unheard() {
-        assert_eq!(lists(&followed(&[1, 3, 5], &[]).record(&mut late(true))), ["h1", "h3", "h5"]);
+        assert_eq!(lists(&followed(&[1, 3, 5], &[]).record(&mut late(None))), ["h1", "h3", "h5"]);
     }
 
     #[test]
@@ -164,19 +162,19 @@ mod tests {
         let [away, dormant] = [&[0], &[1]].map(|it| ids(it).into_iter().collect());
         let hosts = tallyproof_sketch::HostSets { away, dormant, ..Default::default() };
         let followed = Followed { silent: hosts.listened_for().collect(), ..followed(&[], &[]) };
-        assert_eq!(followed.record(&mut late(true)).matched, ["h0", "h1"]);
+        assert_eq!(followed.record(&mut late(None)).matched, ["h0", "h1"]);
     }
 
     #[test]
     fn a_record_is_not_complete_unless_every_unheard_host_was_listened_for_throughout() {
-        let reason = |unheard, is_complete| {
-            let record = followed(unheard, &[]).record(&mut late(is_complete));
+        let reason = |unheard, gap| {
+            let record = followed(unheard, &[]).record(&mut late(gap));
             assert_eq!(record.complete, record.reason.is_none());
             record.reason
         };
-        assert_eq!(reason(&[0, 6], true), None);
-        assert_eq!(reason(&[0, 6], false).unwrap(), INTERRUPTED);
-        assert_eq!(reason(&[0, 7], true).unwrap(), NOT_FOLLOWED);
+        assert_eq!(reason(&[0, 6], None), None);
+        assert_eq!(reason(&[0, 6], Some("frozen")).unwrap(), "frozen");
+        assert_eq!(reason(&[0, 7], None).unwrap(), NOT_FOLLOWED);
     }
 
     #[test]

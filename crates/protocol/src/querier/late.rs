@@ -20,6 +20,12 @@ use crate::{
     wire::{Route, Seats},
 };
 
+const INTERRUPTED: &str = "the querier was frozen while it listened for late hosts, or handed its sweep \
+    to another";
+const NO_ROUTE: &str = "every route through the relays to some missing host failed while the querier \
+    listened for late hosts";
+const SLOW_STORE: &str = "the store of some missing host was too slow to be asked in full";
+
 /// The hosts that an answer lists as unheard, and whose verdict on that very query came after it.
 #[derive(Clone)]
 pub struct Late {
@@ -32,8 +38,8 @@ pub struct Late {
     pub not_matched: Vec<AgentId>,
     /// Those that were listened for in vain.
     pub silent: Vec<AgentId>,
-    /// False if the querier was frozen or cut off, or a store was too slow to be asked in full.
-    pub is_complete: bool,
+    /// Why one of those may have been missed, if it may.
+    pub gap: Option<&'static str>,
     /// Whether every route that lasted to some silent host was too new for that host to know of it.
     pub had_only_new_routes: bool,
 }
@@ -49,7 +55,7 @@ impl Late {
             failed,
             not_matched,
             silent,
-            is_complete: true,
+            gap: None,
             had_only_new_routes: false,
         }
     }
@@ -122,14 +128,15 @@ impl Listener {
         let was_known = |store, route: &Route| {
             route.last().is_some_and(|&it| fleet.changed_paths.was_known(began, store, it))
         };
-        let is_complete = self.has_heard_all(receipts)
-            || (was_awake
-                && !self.was_frozen
-                && self.could_have_heard_all(receipts, |_, it| has_held(it)));
-        let had_only_new_routes = is_complete
-            && !self
-                .could_have_heard_all(receipts, |store, it| has_held(it) && was_known(store, it));
-        let late = Late { is_complete, had_only_new_routes, ..self.so_far(receipts) };
+        let gap = [
+            (!self.has_heard_all(receipts) && (!was_awake || self.was_frozen), INTERRUPTED),
+            (!self.has_had_routes(receipts, |_, it| has_held(it)), NO_ROUTE),
+            (self.may_have_spared_some(receipts), SLOW_STORE),
+        ];
+        let gap = gap.into_iter().find_map(|(is_so, why)| is_so.then_some(why));
+        let had_only_new_routes = gap.is_none()
+            && !self.has_had_routes(receipts, |store, it| has_held(it) && was_known(store, it));
+        let late = Late { gap, had_only_new_routes, ..self.so_far(receipts) };
         self.answers.iter().map(|&answer| Late { answer, ..late.clone() }).collect()
     }
 
@@ -138,20 +145,24 @@ impl Listener {
         self.unheard.iter().all(is_heard)
     }
 
-    /// Whether each host that it still lacks has had a route that `is_sound`, and was asked.
-    fn could_have_heard_all(
+    /// Whether each host that it still lacks has had a route that `is_sound`.
+    fn has_had_routes(
         &self,
         receipts: &Receipts,
         is_sound: impl Fn(StoreId, &Route) -> bool,
     ) -> bool {
         self.unheard.iter().all(|&(part, seats)| {
-            let [heard, unheard] =
-                [Presence::Heard, Presence::Unheard].map(|it| receipts.seats(part, it));
-            let may_be_unasked = !(seats & unheard).is_empty() && self.was_behind(part, receipts);
             let store = receipts.topology.parts[part].id.store;
-            let has_a_route =
-                || receipts.topology.routes(part).iter().any(|it| is_sound(store, it));
-            (seats - heard).is_empty() || (!may_be_unasked && has_a_route())
+            (seats - receipts.seats(part, Presence::Heard)).is_empty()
+                || receipts.topology.routes(part).iter().any(|it| is_sound(store, it))
+        })
+    }
+
+    /// Whether some host that it still lacks, and that should be running, may never have been asked.
+    fn may_have_spared_some(&self, receipts: &Receipts) -> bool {
+        self.unheard.iter().any(|&(part, seats)| {
+            !(seats & receipts.seats(part, Presence::Unheard)).is_empty()
+                && self.was_behind(part, receipts)
         })
     }
 
@@ -195,7 +206,7 @@ impl Listener {
             failed: hosts(Some(Verdict::Error)),
             not_matched: hosts(Some(Verdict::NoMatch)),
             silent: hosts(None),
-            is_complete: false,
+            gap: Some(INTERRUPTED),
             had_only_new_routes: false,
         }
     }

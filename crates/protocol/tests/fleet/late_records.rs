@@ -2,8 +2,10 @@
 
 use std::ops::Range;
 
-use tallyproof_protocol::{LATE_WITHIN, Late, Outbox};
+use tallyproof_protocol::succession::{Reign, Roles};
+use tallyproof_protocol::{LATE_WITHIN, Late, Outbox, Prompt};
 use tallyproof_registry::{AgentId, Edit, Settings, StoreId};
+use tallyproof_sketch::AskOptions;
 
 use crate::world::{World, assert_exactly, key, ms, port};
 
@@ -38,14 +40,13 @@ fn hosts_that_are_up_to_ten_seconds_late_are_in_the_late_record() {
     for (late_ms, has_direct_path) in
         [(3800, false), (7000, false), (10_000, false), (10_000, true)]
     {
-        let Late { matched, failed, not_matched, is_complete, .. } =
-            record(late_ms, has_direct_path);
+        let Late { matched, failed, not_matched, gap, .. } = record(late_ms, has_direct_path);
         assert_eq!(
             [matched, failed, not_matched],
             [0, 1, 2].map(|n| vec![AgentId(n)]),
             "{late_ms}"
         );
-        assert!(is_complete);
+        assert_eq!(gap, None);
     }
 }
 
@@ -55,7 +56,7 @@ fn the_record_of_an_answer_that_lacks_nobody_closes_at_once() {
     let answer = world.ask("n < 30");
     assert_eq!(answer.unheard_count, 0);
     let [late] = &world.late[..] else { panic!("there is not one record") };
-    assert!(late.answer == answer.id && late.is_complete && late.matched.is_empty());
+    assert!(late.answer == answer.id && late.gap.is_none() && late.matched.is_empty());
 }
 
 #[test]
@@ -72,9 +73,9 @@ fn progress_only_grows_and_ends_with_the_answer() {
     assert_eq!([seen[0], seen[seen.len() - 1]], [(0, 0), (1199, 299)]);
 }
 
-/// Whether the record of an answer that lacks a dead host is complete. Ten times a second, `is_awake`
+/// Why the record of an answer that lacks a dead host is not complete. Ten times a second, `is_awake`
 /// is given the number of that tick.
-fn is_complete(relays: usize, mut is_awake: impl FnMut(&mut World, u32) -> bool) -> bool {
+fn gap(relays: usize, mut is_awake: impl FnMut(&mut World, u32) -> bool) -> Option<&'static str> {
     let mut world = World::new(120, relays, 3, 3);
     world.unplug(|n| n == 0);
     let answer = world.ask("n < 30");
@@ -86,25 +87,26 @@ fn is_complete(relays: usize, mut is_awake: impl FnMut(&mut World, u32) -> bool)
         }
         world.pass(ms(100));
     }
-    world.late.iter().find(|it| it.answer == answer.id).unwrap().is_complete
+    world.late.iter().find(|it| it.answer == answer.id).unwrap().gap
 }
 
 #[test]
 fn a_querier_that_was_cut_off_or_frozen_meanwhile_calls_no_record_complete() {
     let cut_off = |ticks: Range<u32>| {
-        is_complete(3, |world, tick| {
+        gap(3, |world, tick| {
             world.loss = if ticks.contains(&tick) { 1.0 } else { 0.2 };
             true
         })
+        .is_none()
     };
     assert_eq!([0..0, 20..40, 60..130].map(cut_off), [true, false, false]);
-    assert!(!is_complete(3, |_, tick| !(20..70).contains(&tick)));
+    assert!(gap(3, |_, tick| !(20..70).contains(&tick)).unwrap().contains("frozen"));
 }
 
 #[test]
 fn a_record_is_complete_only_if_one_of_the_stores_own_relays_has_lasted() {
     let lose = |(relays, ticks): (usize, Range<u32>)| {
-        is_complete(24, |world, tick| {
+        gap(24, |world, tick| {
             if tick == ticks.end {
                 world.heal();
                 world.unplug(|n| n == 0);
@@ -115,10 +117,11 @@ fn a_record_is_complete_only_if_one_of_the_stores_own_relays_has_lasted() {
             true
         })
     };
-    assert_eq!(
-        [(2, 0..130), (3, 0..130), (3, 75..130), (3, 10..60)].map(lose),
-        [true, false, false, false]
-    );
+    assert_eq!(lose((2, 0..130)), None);
+    for ticks in [0..130, 75..130, 10..60] {
+        let gap = lose((3, ticks)).unwrap();
+        assert!(gap.contains("every route") && !gap.contains("querier was"), "{gap}");
+    }
 }
 
 #[test]
@@ -170,7 +173,7 @@ fn no_record_is_complete_while_the_hosts_of_a_moved_store_may_not_know_their_rel
         let answer = world.ask("n < 30");
         world.wait(13);
         let late = world.late.iter().find(|it| it.answer == answer.id).unwrap();
-        late.is_complete && late.is_undisturbed_by(&world.registry)
+        late.gap.is_none() && late.is_undisturbed_by(&world.registry)
     };
     let settled_s = u64::from(Settings::default().check_in_s) + 60;
     let found =
@@ -188,7 +191,7 @@ fn records_of_a_slow_store() -> Vec<(bool, usize)> {
     world.late.clear();
     (0..10).for_each(|_| _ = world.ask("true"));
     world.wait(13);
-    Vec::from_iter(world.late.iter().map(|it| (it.is_complete, it.silent.len())))
+    Vec::from_iter(world.late.iter().map(|it| (it.gap.is_none(), it.silent.len())))
 }
 
 /// See journal/bugs/r3-new-complete-record-lacks-a-slow-store.md.
@@ -220,7 +223,7 @@ fn nor_is_one_that_lacks_a_few_hosts_of_a_slow_store() {
     world.wait(13);
     let record = world.late.iter().find(|it| it.answer == answer.id).unwrap();
     assert!(record.matched.len() > 50 && record.silent.len() >= 3);
-    assert!(!record.is_complete);
+    assert!(record.gap.unwrap().contains("too slow"));
 }
 
 #[test]
@@ -238,7 +241,31 @@ fn a_host_that_was_long_frozen_and_wakes_in_time_is_in_a_complete_record() {
     world.wait(13);
     let record = world.late.iter().find(|it| it.answer == answer.id).unwrap();
     assert!(
-        !record.is_complete || !record.matched.is_empty(),
+        record.gap.is_some() || !record.matched.is_empty(),
         "a complete record lacks the host that woke"
     );
+}
+
+/// One question of the sweep has its answer, and the other is still open.
+#[test]
+// Known bug (degraded): journal/bugs/r4-late-record-is-incomplete-with-no-querier-at-fault.md
+#[should_panic(expected = "the handover cost the record")]
+fn a_late_record_is_complete_although_its_sweep_is_handed_over() {
+    let roles = |epoch: u32| {
+        let reign = Some(Reign { epoch, sweeper: epoch.into(), retiring: None });
+        Roles { reign, sweeper: Some(epoch.into()), successor: None, finishing: None }
+    };
+    let mut world = World::new(120, 3, 3, 6);
+    world.querier.follow_roles(world.now, 0, roles(0));
+    world.warm_up();
+    world.unplug(|n| n == 0);
+    let [hasty, _] = [0, 3000].map(|patience| {
+        let options = AskOptions { patience: Some(ms(patience)), ..AskOptions::default() };
+        world.submit_prompt(Prompt::new("n < 30", options), ms(4000)).unwrap()
+    });
+    let answer = world.answer(hasty, |_| {});
+    world.querier.follow_roles(world.now, 0, roles(1));
+    world.wait(13);
+    let record = world.late.iter().find(|it| it.answer == answer.id).unwrap();
+    assert!(record.gap.is_none(), "the handover cost the record");
 }

@@ -35,7 +35,7 @@ fn a_question_about_a_few_hosts_is_answered_with_no_sweep_and_their_own_witnesse
         assert_exactly(&answer, count);
         assert!(was_looked_up(&answer) && answer.witnesses == hosts, "{answer:?}");
         assert!(answer.certain == Some(true));
-        assert!(world.late.iter().any(|it| it.answer == answer.id && it.is_complete));
+        assert!(world.late.iter().any(|it| it.answer == answer.id && it.gap.is_none()));
     }
     assert_eq!(world.sweeps.len(), sweeps);
     assert!(world.querier.last_heard().swept_at >= heard);
