@@ -76,11 +76,11 @@ class Answer:
 
     @functools.cached_property
     def heard_by_spares(self) -> set[str]:
-        """The hosts that it heard, and that a spare tunnel to its sweeper may have brought. None, if those that had no
-        other way are more than its evidence says that the path with no relay brought."""
+        """The hosts that it heard, and whose spare tunnels carried something to its sweeper meanwhile. None, if those
+        that had no other way are more than its evidence says that the path with no relay brought."""
         period = self.period
         sweeper = self.registry["queriers"][bytes.fromhex(self.evidence["query"])[16]]["name"]
-        hosts = period.beside_a_spare([sweeper] if period.queriers_were_calm else self.world.queriers)
+        hosts = period.spoke_over_https([sweeper] if period.queriers_were_calm else self.world.queriers)
         hosts &= self.hosts_in(*HEARD) - period.down.keys()
         owned = self.evidence["coverage"].get("direct_path", {}).get("heard", 0)
         return hosts if sum(map(period.was_silent, hosts)) <= owned else set()

@@ -15,7 +15,6 @@ import subprocess
 import threading
 import time
 import traceback
-from collections import Counter
 from pathlib import Path
 
 from . import questions
@@ -486,21 +485,12 @@ class Clients:
             last = now
 
     def watch_for_tunnels(self):
-        """A host whose UDP is cut may keep two connections open to each querier, on which it is then asked. If its
-        relays still answer, it keeps one, as a spare."""
-        network, began, now = self.fleet.network, time.time(), Counter()
+        """A host whose UDP is cut may keep connections open to the queriers, on which it is then asked."""
+        network = self.fleet.network
         while not self.stopping.wait(0.5):
-            (since, before), (began, now) = (began, now), (time.time(), Counter())
             if any(cut["udp_only"] or cut["direct_only"] for cut in list(network.cuts.values())):
-                for querier in self.fleet.usable():
-                    with contextlib.suppress(OSError):  # It has just ended.
-                        now.update((name, querier.name) for name in network.callers_of(querier.process.pid))
-            lasting = now & before
-            queriers_of = Counter(name for (name, _), connections in lasting.items() if connections >= 2)
-            hosts = sorted(name for name, queriers in queriers_of.items() if queriers >= 2)
-            if lasting:
-                spares = sorted(pair for pair in lasting if pair[0] not in hosts)
-                self.record.add("tunnels", t=since, t1=time.time(), hosts=hosts, spares=spares)
+                began, found = time.time(), {it.name: network.connections_to(it.name) for it in self.fleet.queriers}
+                self.record.add("connections", t=began, t1=time.time(), to=found)
 
     def receive_webhooks(self):
         record, rng = self.record, random.Random(f"{self.fleet.seed} webhook")

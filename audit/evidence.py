@@ -265,7 +265,10 @@ def examine(evidence, registry):
         if not holds:
             broken.append(f"rule {number}")
 
-    rule(1, evidence["version"] in (5, 6) and is_signed_by_fleet(evidence, b"tallyproof evidence v1", registry))
+    # The other cause of version 6 is an agent that is too old to send a value, and none here is.
+    has_a_gap = any(value[0] in "gG" for value in evidence.get("groups", {}).get("values", ()))
+    rule(1, evidence["version"] == (6 if has_a_gap else 5))
+    rule(1, is_signed_by_fleet(evidence, b"tallyproof evidence v1", registry))
     rule(
         3,
         all(

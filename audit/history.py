@@ -29,7 +29,7 @@ The checker reads nothing else. Where something takes time, `t` is when it began
 | followed  | all that `tallyproof follow` wrote to its files                                                   |
 | text      | a body, under the hash by which other lines refer to it. So equal hashes mean equal bytes         |
 | stall     | the recorder itself was not run for this long, so the machine was starved                         |
-| tunnels   | while some UDP was cut, `hosts` kept two connections to several queriers. `spares` are the others |
+| connections | while some UDP was cut: each one `to` each querier, with its host, port and bytes received      |
 | cores     | the share of a second for which the run's cores were busy, with any work                          |
 | note      | anything else, such as a step of a scene that could not be carried out                            |
 """

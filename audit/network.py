@@ -6,13 +6,12 @@ Our clients are on the router, and can always reach every querier that is runnin
 """
 
 import random
+import re
 import socket
 import subprocess
-import sys
 import threading
 import time
 from collections.abc import Sequence
-from pathlib import Path
 
 from . import sites
 
@@ -157,12 +156,12 @@ class Network:
                     rules.append(f"add rule bridge lan cuts {' '.join(ports)} {drop}")
         shell("nft", "-f", "-", stdin="\n".join(rules) + "\n")
 
-    def callers_of(self, pid):
-        """The host at the other end of each open TCP connection in this process's namespace."""
+    def connections_to(self, querier: str) -> list[tuple[str, int, int]]:
+        """Each open connection from a host to this querier: the host, its port, and the bytes that have arrived."""
         names = {address: name for name, address in list(self.addresses.items()) if name in self.on_lan}
-        rows = [line.split() for line in Path(f"/proc/{pid}/net/tcp").read_text().splitlines()[1:]]
-        peers = (socket.inet_ntoa(int(row[2][:8], 16).to_bytes(4, sys.byteorder)) for row in rows if row[3] == "01")
-        return [names[peer] for peer in peers if peer in names]
+        rows = shell("ss", "--net", querier, "-HOtin", "state", "established", f"sport = :{HTTPS_PORT}")
+        found = re.findall(rf":{HTTPS_PORT} +([\d.]+):(\d+)(?:.* bytes_received:(\d+))?", rows)
+        return [(names[address], int(port), int(size or 0)) for address, port, size in found if address in names]
 
     def counters(self):
         """How many datagrams were sent and lost, to show that the loss is real."""

@@ -1,11 +1,11 @@
-"""Stores whose UDP goes nowhere: their scene, its row of PROMISES.md, and the self-test's lie."""
+"""Stores whose UDP goes nowhere: their scene, its row of PROMISES.md, and the self-test's lies."""
 
 # The fleet and the world have no type hints.
 # mypy: allow-untyped-calls
 
 import time
 
-from .answers import HEARD
+from .answers import HEARD, Answer
 from .check import Audit, Trials, promise, some
 from .doctor import Doctor, lie
 from .fleet import Node, in_parallel
@@ -53,3 +53,44 @@ def hosts_without_udp_are_heard(a: Audit) -> Trials:
 @lie("A50")
 def a_host_without_udp_is_refused_its_answer(d: Doctor) -> None:
     next(it for it in d.a.asks if it.purpose == "no_udp").event.update(status=503, reply=d.text("{}"))
+
+
+def heard_only_by_a_spare(d: Doctor) -> tuple[Answer, str]:
+    return next(
+        (answer, host)
+        for answer in d.a.proven
+        if answer.period.sure_cuts
+        for host in sorted(answer.heard_by_spares)
+        if answer.period.was_silent(host) and not answer.period.may_have_clone(host)
+    )
+
+
+@lie("D4")
+def a_host_is_heard_by_a_spare_that_carried_nothing(d: Doctor) -> None:
+    answer, host = heard_only_by_a_spare(d)
+    store, samples = d.a.world.hosts_of[d.a.world.nodes[host]["store"]], d.a.world.events["connections"]
+    # Its connections stand all through, but no byte arrives.
+    idle = {querier: [[it, 1, 0] for it in store] for querier in d.a.world.queriers}
+    for sample in samples:
+        sample["to"] = {it: [row for row in rows if row[0] not in store] + idle[it] for it, rows in sample["to"].items()}
+    d.add(*({"kind": "connections", "t": t, "t1": t, "to": idle} for t in (answer.t - 5, answer.period.b + 5)))
+
+
+@lie("D4")
+def a_host_is_heard_by_a_spare_through_a_cut_of_https(d: Doctor) -> None:
+    answer, host = heard_only_by_a_spare(d)
+    store, (since, until) = d.a.world.nodes[host]["store"], (answer.t - 1, answer.period.b + 1)
+    cut = {"senders": [store], "receivers": d.a.world.queriers, "udp_only": False, "direct_only": False, "no_https": []}
+    d.add(
+        {"kind": "cut", "t": since, "t1": since, "number": 0, **cut},
+        {"kind": "mend", "t": until, "t1": until, "number": 0},
+    )
+
+
+@lie("A6")
+def a_firewall_lets_through_a_host_that_sent_nothing(d: Doctor) -> None:
+    answer = next(
+        it for it in d.a.proven if all(map(it.period.is_behind_firewall, it.states)) and not it.period.tunnelled
+    )
+    direct = {"heard": len(answer.heard_by_spares) + 1, "left_out": 0, "was_down": True}
+    d.change(answer.evidence_hash, coverage={**answer.evidence["coverage"], "direct_path": direct})

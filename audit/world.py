@@ -17,6 +17,8 @@ from dataclasses import dataclass
 from datetime import datetime
 from math import inf
 
+from .connections import Connections
+
 # A fault may cost time. These are the seconds after its end in which it still excuses a refusal, or a host that is not
 # heard.
 QUERIER_REJOINS_S = 3
@@ -29,7 +31,6 @@ CLONE_IS_FORGOTTEN_S = 120
 AGENTS_LEARN_RELAYS_S = 60
 EXTRA_PATH_LINGERS_S = 15  # Its end waits up to 10 s for a version of the registry, and a sweep then runs for 5 s.
 SIGNAL_S = 0.05
-TUNNEL_IS_SEEN_S = 2  # A host opens its tunnels within this time of each other.
 TUNNEL_LINGERS_S = 30  # After UDP is back, until a querier has answered the host's next knock.
 
 WRONG_DATES_S = 8  # After a clock is put right: it is read within 2 s, and a question then runs for up to 5 s.
@@ -63,6 +64,9 @@ class Fault:
         senders, receivers = self.cut["senders"], self.cut["receivers"]
         return one != other and (one in senders and other in receivers or other in senders and one in receivers)
 
+    def stops_https(self, host: str) -> bool:
+        return host in self.cut["no_https"] or not (self.cut["udp_only"] or self.cut["direct_only"])
+
 
 class World:
     def __init__(self, events, texts):
@@ -93,6 +97,10 @@ class World:
         self.revoking = {
             run["words"][2]: run["t"] for run in reversed(self.events["cli"]) if run["words"][:2] == ["host", "revoke"]
         }
+
+    @functools.cached_property
+    def connections(self) -> Connections:
+        return Connections(self.events["connections"], lambda it, a, b: it in self.during(a, b).down)
 
     @functools.cached_property
     def lists(self) -> dict[tuple[str, int], tuple[float, set[str]]]:
@@ -469,29 +477,28 @@ class Period:
     def is_behind_firewall(self, host: str) -> bool:
         return any(host in it.cut["senders"] and it.is_sure(self.a, self.b) for it in self.world.firewalls)
 
-    @functools.cached_property
-    def _tunnels(self) -> list[dict]:
-        seen = self.world.events["tunnels"]
-        return [it for it in seen if it["t"] - TUNNEL_IS_SEEN_S <= self.b and self.a <= it["t1"] + TUNNEL_IS_SEEN_S]
-
-    def _could_use_a_tunnel(self, host: str) -> bool:
-        """A connection excuses no host whose UDP reached every querier, and none whose HTTPS was blocked."""
-        world = self.world
-        cuts = (it for it in world.cuts + world.firewalls if it.is_possible(self.a - TUNNEL_LINGERS_S, self.b))
-        return any(cut.separates(host, it) for cut in cuts for it in world.queriers) and not any(
-            host in it.cut.get("no_https", ()) and it.is_sure(self.a, self.b) for it in world.firewalls
+    def _could_use_a_tunnel(self, host: str, querier: str) -> bool:
+        """A connection excuses no host whose UDP reached that querier, and none whose HTTPS did not."""
+        cuts = [it for it in self.world.cuts + self.world.firewalls if it.separates(host, querier)]
+        return (
+            any(it.is_possible(self.a - TUNNEL_LINGERS_S, self.b) for it in cuts)
+            and not any(it.stops_https(host) and it.is_sure(self.a, self.b) for it in cuts)
+            and self.down.keys().isdisjoint([host, querier])
         )
 
     @functools.cached_property
     def tunnelled(self) -> set[str]:
         """The hosts that every sweep may have asked over HTTPS, and that therefore need no relay."""
-        return set(filter(self._could_use_a_tunnel, {host for it in self._tunnels for host in it["hosts"]}))
+        seen = self.world.connections.with_two_to_several(self.a, self.b)
+        return {host for host in seen if any(self._could_use_a_tunnel(host, it) for it in self.world.queriers)}
 
-    def beside_a_spare(self, queriers: list[str]) -> set[str]:
-        """The hosts that held a spare tunnel to one of these, and their neighbours that had no relay."""
-        holders = {host for it in self._tunnels for host, querier in it.get("spares", ()) if querier in queriers}
-        holders = set(filter(self._could_use_a_tunnel, holders))
-        return holders | {it for host in holders for it in self._with_neighbours(host) if self.had_no_relay(it)}
+    def spoke_over_https(self, queriers: list[str]) -> set[str]:
+        """The hosts from which bytes reached one of these by a spare tunnel, and those on their LANs that had no
+        relay, whose receipts they may have collected."""
+        pairs = self.world.connections.carrying(self.a, self.b)
+        hosts = {host for host, querier in pairs if querier in queriers and self._could_use_a_tunnel(host, querier)}
+        hosts -= self.tunnelled
+        return hosts | {it for host in hosts for it in self._with_neighbours(host) if self.had_no_relay(it)}
 
     def had_no_direct_path(self, host: str) -> bool:
         return self.tunnelled.isdisjoint(self._with_neighbours(host)) and (

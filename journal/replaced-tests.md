@@ -703,3 +703,27 @@ Somebody who had written none of them read these three. The first two had gone w
 | The three tests in indicators' `archives/tests.rs` | They are now real scans, in `tallyproof/tests/scanner/archives.rs`. A second reader found them as strict. |
 | `a_script_is_recorded_with_its_own_hash…` | It pauses 0.1 s between writing and running. A script that is run sooner may now have no hash, which [closes a false no](finding-a-script.md). |
 | `resumed_from_memory`, `another_relay_shows_that_sixteen_keepers…` | Their scenes avoid the new ways of noticing, so that they still test the old ones. A second reader found them as strict. |
+
+## The audit, from `57f6bfec` to `80727ef4`
+
+A model that had written none of it read the whole diff of `audit/`. Two changes were looser, and it tightened both. Nobody else has read that tightening.
+
+| Change | Verdict |
+|---|---|
+| A host that was heard is not silent if it, or a neighbour, held a spare tunnel to the sweeper (D4, D14, D15, A6) | **Looser, and tightened.** Any connection that was in two samples counted, even an idle one or a stuck check-in, and so did one whose packets a cut was dropping. |
+| Evidence may have version 5 or 6 (D6) | **Looser, and tightened.** It must be 6 just if a group's value has a gap. The other cause is an old agent, and the audit has none. |
+| A host is tunnelled only if its connections last, and its UDP to a querier was cut | Stricter. |
+| A lost route no longer excuses an incomplete late record (A21) | Stricter. |
+| A firewall can stop HTTPS too, and a new scene does that | Stricter. The new scene changes which scenes a seed deals out first. |
+| The wording of `PROMISES.md` | It follows those changes, and drops no statement. |
+
+The recorder now notes each connection to each querier, with the bytes that the querier's kernel has received on it. A heard host is excused only if all of these hold:
+
+- Its UDP to that querier had been cut, and no cut or firewall stopped its HTTPS throughout.
+- The connection brought bytes between two samples at some time, which a check-in seldom does. And it brought some, opened or closed between the samples around this answer, which are 0.5 s apart.
+- It led to the answer's sweeper, or to any querier while one had a fault.
+- The evidence counts the host as brought by the path with no relay.
+
+So the rule is again that of 0.3.0: an answer may hear no host that had no way to a querier. What is left is that TLS hides whether those bytes were a receipt or a knock, and that a neighbour on the LAN may have collected the receipt, as over UDP.
+
+In [the full run](audit-of-0.3.1.md), no answer needed the excuse. The self-test has three new lies: a spare that carried nothing, one behind a cut of HTTPS, and a firewall that lets through one host more than spoke.
