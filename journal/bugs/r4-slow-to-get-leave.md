@@ -12,6 +12,8 @@
 
 **Cost.** Up to 6 bytes in a sweep while any host lacks leave, and relays can read the number. A host whose HTTPS is blocked tries about every second, as those of a small fleet always have.
 
+**On real programs.** A real agent, enrolled after 30,000 others, started in an outage of 52 s. With a question about it every 1.5 s, its no counted 3 s after the first answer, against 14 s before the fix. Each is one run.
+
 **What is left.** A new sweeper knows the number only from its first sweep, so an idle fleet takes up to 18 s more. Agents of 0.3.0 skip the extension.
 
 **Tests.** `sweeps_tell_the_hosts_that_lack_leave_how_many_they_are` in `crates/protocol/tests/fleet/runs.rs`, and the two in `crates/agent/src/pause.rs`. They replace `a_host_of_a_large_fleet_asks_for_leave_soon_after_an_outage`, which checked only the length of the pause during the outage.
