@@ -350,6 +350,21 @@ fn the_stores_of_a_large_fleet_begin_on_a_new_list_in_turn_unless_it_is_small() 
 }
 
 #[test]
+fn a_list_of_400_kb_reaches_a_large_fleet_a_few_stores_at_a_time_and_within_three_minutes() {
+    let mut stores = Store::of(World::with_stores(HOSTS, 20, 12, 3, 1));
+    stores.publish(&[&noise(500)]);
+    stores.all_have_it_within(15);
+    stores.publish(&[&noise(400_000)]);
+    for _ in 0..6 {
+        let before = stores.holders();
+        stores.pass(ms(20_000));
+        assert!(stores.holders() - before < HOSTS / 3, "{before}, then {}", stores.holders());
+    }
+    stores.all_have_it_within(60);
+    assert_eq!(stores.downloads, 0);
+}
+
+#[test]
 // Known bug (degraded): journal/bugs/r3-new-busy-list-misses-late-stores.md
 #[should_panic(expected = "no version reaches every host")]
 fn a_list_that_changes_faster_than_it_spreads_is_whole_on_every_host_now_and_then() {

@@ -51,8 +51,10 @@ const LAN_PASSES: u32 = 5;
 const SMALL_FLEET: Duration = Duration::from_millis(100);
 const SMALL_BYTES_PER_STORE: usize = 256 << 10;
 
-/// Stores begin on this much or more over the whole of the spread, and on less over a part of it.
+/// Stores begin on this much over the whole of the spread, and on less over a part of it.
 const BYTES_PER_SPREAD: usize = 32 << 10;
+/// More takes longer, by the root of its size, up to this. That is two minutes among 400,000 hosts.
+const MOST_SPREADS: f64 = 3.0;
 
 pub struct Fetch {
     pub assembly: Rc<Assembly>,
@@ -175,7 +177,8 @@ impl Fetch {
     /// would have no time for questions.
     pub fn begins_at(&self, store: &StoreConfig) -> Time {
         let place = f64::from(store.store.0.reverse_bits()) / f64::from(u32::MAX);
-        let share = (self.bytes_ahead as f64 / BYTES_PER_SPREAD as f64).min(1.0);
+        let size = self.bytes_ahead as f64 / BYTES_PER_SPREAD as f64;
+        let share = size.min(size.sqrt()).min(MOST_SPREADS);
         (self.since + self.stagger.mul_f64(place * share)).min(self.begins_by.max(self.since))
     }
 
