@@ -22,3 +22,5 @@
 That leaves the first 15 minutes, or up to 30 with learned hours, holidays, and floods that begin in a fleet's first two weeks, which are learned. With learned hours it also leaves the first day and weekend (`it_is_flagged_on_a_fleets_first_saturday` is expected to fail), and 90 minutes in about five weeks a year, or after two flagged weeks of floods that end by then.
 
 **Since then,** [a later rule](../whose-word-excuses-silence.md) has narrowed what was left, and replaced those tests.
+
+No rule can flag the rest. A fifth of the fleet gives notice and then sends nothing on any path, whether its stores are closed or flooded. With no hours, to flag the flood is to flag every night, and every honest closing of 30% of the fleet. So such an answer stays `verified`, with the doubt `notices_alone` and every such host in its interval. Listing the stores' hours ends it.

@@ -506,6 +506,7 @@ impl Querier {
                 );
             }
         }
+        self.earlier.excuse_witnesses(|it| sweep.has_stopped(it, &self.paths, &self.fleet));
         let query = &sweep.queries[index];
         let complete = sweep.is_complete(now, query);
         let (asked, sampled) = query.result(now, &sweep.receipts, complete);

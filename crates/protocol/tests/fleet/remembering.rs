@@ -7,7 +7,10 @@ use tallyproof_protocol::{Agent, Prompt, Topology};
 use tallyproof_registry::{AgentId, Bytes, Edit, RelayViews};
 use tallyproof_sketch::{Answer, AskOptions, ListVersion, Status};
 
-use crate::world::{World, assert_exactly, key, ms};
+use crate::{
+    direct::is_direct,
+    world::{World, assert_exactly, key, ms},
+};
 
 const QUESTION: &str = "n < 20";
 
@@ -287,7 +290,10 @@ fn relays_cannot_have_hidden_matches_excused_one_by_one_during_a_slow_cure() {
 
 /// An answer a minute after one of two matches has died in a sweep: before it could testify, or just after.
 fn a_minute_after_a_match_died(has_testified: bool) -> Answer {
-    let mut world = World::new(120, 3, 3, 1);
+    a_minute_after_a_match_died_in(World::new(120, 3, 3, 1), has_testified)
+}
+
+fn a_minute_after_a_match_died_in(mut world: World, has_testified: bool) -> Answer {
     world.loss = 0.0;
     let host = world.agent_port(0);
     world.drop_if(move |sent| {
@@ -309,7 +315,27 @@ fn a_match_that_dies_in_a_sweep_stays_listed_whether_or_not_it_has_testified() {
     assert_eq!(late.status, Status::Verified);
 }
 
-/// Relays that withhold its witness and then hide it send the same bytes.
+#[test]
+fn a_match_that_dies_before_it_testifies_spoils_no_later_answer_where_the_direct_path_is_open() {
+    let mut world = World::new(120, 3, 3, 1);
+    world.open_direct_paths();
+    let answer = a_minute_after_a_match_died_in(world, false);
+    assert_eq!((answer.status, answer.count), (Status::Verified, Some(1)), "{:?}", answer.reason);
+    assert_eq!(answer.silent_hosts, ["h0"]);
+}
+
+#[test]
+fn a_match_whose_witness_was_withheld_stays_suspect_while_its_stores_direct_path_is_blocked() {
+    let mut world = World::new(120, 3, 3, 1);
+    world.open_direct_paths();
+    let first = world.agent_port(0);
+    world.drop_if(move |sent| {
+        is_direct(sent) && sent.to() >= first && (sent.to() - first).is_multiple_of(12)
+    });
+    assert_eq!(a_minute_after_a_match_died_in(world, false).status, Status::Suspect);
+}
+
+/// With the direct path blocked, relays that withhold its witness and then hide it send the same bytes.
 #[test]
 // Known bug (degraded): journal/loosened-checks.md
 #[should_panic(expected = "one dead host spoils every later answer")]

@@ -24,7 +24,7 @@ use crate::querier::{
     Topology,
     receipts::{Presence, Receipts},
 };
-use crate::wire::Prompt;
+use crate::{tuning::TUNING, wire::Prompt};
 
 /// This many questions are remembered in full.
 const RECENT_QUESTIONS: usize = 1024;
@@ -353,6 +353,18 @@ impl EarlierMatches {
         for asked in self.recent.iter_mut().filter(|it| it.expression == expression) {
             if let Cow::Owned(renumbered) = asked.renumbered(topology) {
                 *asked = Arc::new(renumbered);
+            }
+        }
+    }
+
+    /// A match that has stopped may have done so before it could testify, so its silence now counts like any
+    /// other's. That of more than a few is unexplained anyway.
+    pub fn excuse_witnesses(&mut self, has_stopped: impl Fn(AgentId) -> bool) {
+        for asked in self.recent.iter_mut().filter(|it| it.spoiled.len() <= TUNING.few_hosts) {
+            if asked.spoiled.iter().any(|&it| has_stopped(it)) {
+                let spoiled =
+                    asked.spoiled.iter().copied().filter(|&it| !has_stopped(it)).collect();
+                Arc::make_mut(asked).spoiled = spoiled;
             }
         }
     }

@@ -706,32 +706,51 @@ impl OpenSweep {
         paths: &Paths,
         fleet: &FleetState,
     ) -> DirectPath {
-        let (receipts, topology) = (&*self.receipts, &*self.receipts.topology);
-        // A neighbour's reply speaks for the store, and not for a host behind a firewall of its own.
         let lacks_a_path = |(part, &scope): (usize, &Seats)| {
-            let has_answered = || self.direct.canaries.has_answered(topology.parts[part].id.store);
-            // A host with no address is not asked, and so has no canary.
-            let neighbour_knocks = || {
-                let heard = |it| topology.agents(it, receipts.seats(it, Presence::Heard));
-                let mut heard = topology.parts_beside(part).flat_map(heard);
-                heard.any(|it| paths.open(self.started_at, it, topology).is_some())
-            };
-            (receipts.seats(part, Presence::Unheard) & scope).iter().any(|seat| {
-                let agent = topology.host(part, seat).0;
-                let ran_at = match receipts.cut_off[part].contains(seat) {
-                    true => Some(self.started_at),
-                    false => fleet.ran_at(agent, &self.roll()),
-                };
-                let store_is_in_reach = has_answered() || !paths.knows(agent) && neighbour_knocks();
-                !store_is_in_reach
-                    || !paths.shows_it_stopped((self.started_at, ran_at), agent, topology)
-            })
+            let unheard = self.receipts.seats(part, Presence::Unheard) & scope;
+            unheard.iter().any(|seat| !self.could_have_replied((part, seat), paths, fleet))
         };
         DirectPath {
-            heard: self.direct.heard(receipts),
+            heard: self.direct.heard(&self.receipts),
             left_out: self.direct.left_out(query),
             was_down: query.request.scope.seats.iter().enumerate().any(lacks_a_path),
         }
+    }
+
+    /// Whether an unheard host's path works, as far as anything shows. A neighbour's reply speaks for the store,
+    /// and not for a host behind a firewall of its own.
+    fn could_have_replied(
+        &self,
+        (part, seat): (usize, u8),
+        paths: &Paths,
+        fleet: &FleetState,
+    ) -> bool {
+        let (receipts, topology) = (&*self.receipts, &*self.receipts.topology);
+        let agent = topology.host(part, seat).0;
+        // A host with no address is not asked, and so has no canary.
+        let neighbour_knocks = || {
+            let heard = |it| topology.agents(it, receipts.seats(it, Presence::Heard));
+            let mut heard = topology.parts_beside(part).flat_map(heard);
+            heard.any(|it| paths.open(self.started_at, it, topology).is_some())
+        };
+        let ran_at = match receipts.cut_off[part].contains(seat) {
+            true => Some(self.started_at),
+            false => fleet.ran_at(agent, &self.roll()),
+        };
+        let store_is_in_reach = self.direct.canaries.has_answered(topology.parts[part].id.store)
+            || !paths.knows(agent) && neighbour_knocks();
+        store_is_in_reach && paths.shows_it_stopped((self.started_at, ran_at), agent, topology)
+    }
+
+    /// Whether a host has had its tries on a path that works, so that no relay can be hiding it.
+    pub fn has_stopped(&self, agent: AgentId, paths: &Paths, fleet: &FleetState) -> bool {
+        let Some(Place { part, seat }) = self.receipts.topology.place(agent) else { return false };
+        let asked = self.direct.asked.get(part as usize);
+        let is_down = paths.knows(agent) && paths.contact(agent).is_none();
+        self.receipts.presence(agent) == Some(Presence::Unheard)
+            && (is_down
+                || asked.is_some_and(|it| it.has_had_its_tries && it.receipts.seats.contains(seat)))
+            && self.could_have_replied((part as usize, seat), paths, fleet)
     }
 
     /// Tells the paths who was down. Returns the hosts that only this path has brought.
