@@ -17,3 +17,14 @@
 **Test.** The `relays_that_...` tests in `crates/protocol/tests/fleet/hiding_under_load.rs`, and `hosts_that_are_behind_a_queue_of_their_own_are_not_taken_for_held_by_relays` for the other side.
 
 **Still open.** With the direct path blocked, [nothing tells the two apart](r3-k36-hiding-under-load-is-refused.md).
+Relays that stall most of the fleet also make the sweeper hand over, since its own routes might be the cause, and that costs some questions.
+
+**On real sockets.** Each cell is the `suspect` replies among 100 at 300 a minute, half of them about one store. The fleets had 3,000 to 4,000 uneven hosts, on four cores that compilers kept full.
+
+| Relays | Before | After | The rest, after |
+|---|--:|--:|---|
+| Stall 22% | 100 | 100 | |
+| Stall 61% | 0 | **5**, **71**, 97 | Refused, 15, 13 and 3 of them as the sweeper changed. The first fleet was so starved that it verified 18 of 100 with nothing hidden. |
+| Stall every store | | 100 | |
+| Drop 12% to 13% | 57 | 100 | |
+| `hide-stores`, `hide-probing`, `forge` or `replay` in front of 22%, and `hide-fifth` | | 100 each | |
