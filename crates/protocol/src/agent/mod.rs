@@ -505,6 +505,8 @@ impl Agent {
             return self.collect(now, at, asker, (expected, absent), out);
         }
         let allowance = match request {
+            // No answer is waiting for these any more. A receipt may still reach its late record.
+            Request::Witness(_) | Request::Text(_) if open.has_ended(now) => return None,
             Request::Witness(_) => &mut open.witnesses[from],
             Request::Text(_) => &mut open.texts[from],
             _ => &mut open.receipts[from],

@@ -43,6 +43,11 @@ pub struct OpenSweep {
 }
 
 impl OpenSweep {
+    /// Whether its queries have all been answered, since it began before it came here.
+    pub fn has_ended(&self, now: Time) -> bool {
+        now - self.opened_at > TUNING.sweep_lifetime
+    }
+
     /// What a witness signs. `None` while it has only the question's brief.
     pub fn wording(&self, query: u8) -> Option<Wording<'_>> {
         let text = self.opened.texts.get(usize::from(query))?;

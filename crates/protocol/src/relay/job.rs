@@ -146,6 +146,10 @@ impl Job {
             && goods.stand_in(seat).is_some_and(|(it, _)| it.0 == agent)
     }
 
+    pub fn is_for_receipts(&self) -> bool {
+        matches!(self.goods, Goods::Receipts(_))
+    }
+
     pub fn is_for(&self, task: &Task) -> bool {
         self.part == task.part
             && matches!(

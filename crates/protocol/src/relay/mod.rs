@@ -325,7 +325,7 @@ impl Relay {
         let latest = self.sweeps.back()?.signed.clone();
         for (it, is_past) in self.sweeps.iter_mut().zip(past) {
             it.is_past = is_past;
-            it.has_ended |= it.has_ended_by(&latest);
+            it.heed(&latest);
         }
         Some(())
     }
@@ -343,6 +343,7 @@ impl Relay {
         let needs_pass = |order: &Order| matches!(sender, Above::Parent(_)) && !ends_here(order);
         orders.retain_mut(|order| {
             sweep.above(own, &order.route) == Some(sender)
+                && sweep.needs(order)
                 && (!needs_pass(order) || order.take_pass(&sweep.order_key, &sweep.signed.digest))
         });
         let seen = sweep.orders.entry(sender).or_default();

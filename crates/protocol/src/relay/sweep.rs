@@ -117,10 +117,25 @@ impl RelayedSweep {
             || self.has_ended_by(newest)
     }
 
-    pub fn has_ended_by(&self, later: &SignedSweep) -> bool {
+    fn has_ended_by(&self, later: &SignedSweep) -> bool {
         let (own, later) = (self.signed.sweep.serial, &later.sweep);
         is_same_run(own, later.serial)
             && later.serial.number.saturating_sub(own.number) > later.open_behind.into()
+    }
+
+    /// Drops the work that only its answers could use, if `later` shows that those have been given. Receipts
+    /// may still reach their late records.
+    pub fn heed(&mut self, later: &SignedSweep) {
+        self.has_ended |= self.has_ended_by(later);
+        // A successor may resume a sweep that it does not know to be over.
+        if self.has_ended && self.takeovers == 0 {
+            self.jobs.retain(Job::is_for_receipts);
+        }
+    }
+
+    /// Whether an order can still be of use.
+    pub fn needs(&self, Order { task, .. }: &Order) -> bool {
+        !self.has_ended || task.takeovers() > 0 || matches!(task.work, Work::Receipts { .. })
     }
 
     /// Whose orders these count as. A successor's count as the first sweeper's, and end those of all before it.
