@@ -57,8 +57,12 @@ impl Fitness {
     fn measures(self, other: Self) -> [(bool, Lead); 11] {
         let loses_less =
             |own: u8, others: u8| 2 * u16::from(own) + LOSS_MARGIN_PERCENT < others.into();
-        let (own, others) = (self.fleet, other.fleet);
+        let (own, mut others) = (self.fleet, other.fleet);
         let has_clearer_link = loses_less(own.loss_percent, others.loss_percent);
+        // It is the relays that are behind, and which pongs or replies each has missed is chance.
+        if own.is_congested && others.is_congested {
+            others = Reach { loss_percent: others.loss_percent, ..own };
+        }
         [
             (self.readiness > other.readiness, Lead::Wide),
             (others.is_deaf && !own.is_deaf && own.stores > 0, Lead::Wide),

@@ -243,6 +243,23 @@ fn a_load_that_congests_every_sweeper_moves_the_role_once_but_a_cut_still_does()
 }
 
 #[test]
+fn relays_that_are_behind_with_every_queriers_pings_do_not_move_the_role() {
+    let late = Reach { loss_percent: 98, is_congested: true, ..SOUND };
+    for swept in [
+        Reach { is_deaf: true, ..late },
+        Reach { answers_poorly: true, ..late },
+        Reach { stores: 90, top_relays: 2, ..late },
+    ] {
+        let mut five = Five::new(1);
+        five.all.iter_mut().for_each(|it| it.set_fitness(Readiness::Ready, late));
+        five.pass(500);
+        five.all[0].set_fitness(Readiness::Ready, swept);
+        five.pass(20_000);
+        assert_eq!(five.reign_of(0..5).epoch, 1, "{swept:?}");
+    }
+}
+
+#[test]
 fn a_brief_lead_moves_nothing() {
     let mut five = Five::new(1);
     for stores in [50, 100].repeat(50) {

@@ -427,11 +427,20 @@ fn a_few_top_relays_can_neither_fake_a_full_link_nor_hide_one() {
 
 /// A sweeper that takes its losses for its own link's fault hands the role on, with the load.
 #[test]
-// Known bug (degraded): journal/loosened-checks.md
-#[should_panic(expected = "it does not blame the load")]
 fn a_few_top_relays_cannot_hide_that_load_has_filled_the_link() {
     let reach = reach_with_a_third_of_the_top_relays_lying(true);
     assert!(reach.is_congested, "it does not blame the load: {reach:?}");
+}
+
+/// A busy sweeper is excused its congestion, and must not be excused a cut.
+#[test]
+fn a_link_that_is_cut_from_most_top_relays_is_never_taken_for_a_full_one() {
+    let mut world = World::new(240, 24, 3, 13);
+    world.loss = 0.0;
+    (0..10).for_each(|_| _ = gauge(&mut world));
+    world.kill(&in_layer(&world, 0)[1..]);
+    let gauged = Vec::from_iter((0..40).map(|_| gauge(&mut world)));
+    assert!(gauged[6..].iter().all(|it| it.top_relays == 1 && !it.is_congested), "{gauged:?}");
 }
 
 #[test]

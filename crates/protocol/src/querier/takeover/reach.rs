@@ -18,6 +18,8 @@ const IN_TIME_FOR_PINGS: u64 = 6;
 const PINGS_WEIGHED: f32 = 10.0;
 /// A link that loses a fifth each way loses 13% of the pings.
 const CONGESTED_PERCENT: u8 = 30;
+/// A link that is full passes a pong within this many pings. One that is cut passes none.
+const PINGS_BETWEEN_PONGS: u64 = 20;
 /// So many hosts can be lost with one store, which says nothing of the querier.
 const FEW_HOSTS: usize = 32;
 /// A sweeper that was replaced goes on reporting its poor answers for this long. The next cannot hand
@@ -36,13 +38,31 @@ pub struct Reach {
     pub top_relays: usize,
     /// Of the pings to the median top relay. A few relays can thus neither fake a bad link nor mask one.
     pub loss_percent: u8,
-    /// Whether pongs still come, but many of every top relay's are lost or late.
+    /// Whether pongs still come, but many of most top relays' are lost or late.
     pub is_congested: bool,
 }
 
-/// By top relay: how many pongs have come since the last ping, and the share that have lately been lost.
+/// By top relay.
 #[derive(Default)]
-pub struct Pongs(BTreeMap<RelayId, (u8, f32)>);
+pub struct Pongs(BTreeMap<RelayId, Echoes>);
+
+#[derive(Clone, Copy)]
+struct Echoes {
+    /// How many pongs have come in time since the last ping.
+    came: u8,
+    /// The share that have lately been lost.
+    loss: f32,
+    /// The latest ping when a pong last came although many were being lost.
+    trickled_after: Option<u64>,
+}
+
+impl Echoes {
+    const SOUND: Self = Self { came: 1, loss: 0.0, trickled_after: None };
+
+    fn loss_percent(self) -> u8 {
+        (self.loss * 100.0) as u8
+    }
+}
 
 /// A link can pass pongs, which are short, and lose most replies.
 #[derive(Default)]
@@ -67,6 +87,8 @@ pub struct PoorAnswers {
     first_at: Option<Time>,
     /// Whether a sweep that began after the first has given one too.
     have_lasted: bool,
+    /// When the sweeps began whose answers were poor for want of hosts.
+    lacked_hosts: Vec<Time>,
     /// When this querier was last the sweeper, or swept for itself.
     in_charge_at: Time,
 }
@@ -81,6 +103,7 @@ impl Querier {
             self.takeover.hearing.lacked_routes_at = Some(now);
         }
         self.gauge_hearing();
+        self.pardon_lateness();
         let poor = &mut self.takeover.poor_answers;
         if self.takeover.reign.is_some() {
             poor.in_charge_at = now;
@@ -91,21 +114,27 @@ impl Querier {
         let is_top =
             |id: &RelayId| registry.relays.get(id.index()).is_some_and(|it| it.parents.is_empty());
         let weighed = |(id, _)| {
-            let (came, loss) = pongs.get(&id).copied().unwrap_or((1, 0.0));
-            (id, (0, loss + (1.0 - f32::from(came) - loss) / PINGS_WEIGHED))
+            let old @ Echoes { came, loss, .. } = pongs.get(&id).copied().unwrap_or(Echoes::SOUND);
+            let loss = loss + (1.0 - f32::from(came) - loss) / PINGS_WEIGHED;
+            (id, Echoes { came: 0, loss, ..old })
         };
         let pongs = BTreeMap::from_iter(registry.serving().filter(|it| is_top(&it.0)).map(weighed));
-        let mut losses = Vec::from_iter(pongs.values().map(|it| (it.1 * 100.0) as u8));
+        let mut losses = Vec::from_iter(pongs.values().map(|it| it.loss_percent()));
         losses.sort_unstable();
         let top_relays = self.relays_answering_pings().into_iter().filter(is_top).count();
+        let pings = &self.fleet.pings;
+        let congested = pongs.iter().filter(|&(&id, it)| {
+            let trickles =
+                it.trickled_after.is_some_and(|at| pings.latest() - at < PINGS_BETWEEN_PONGS);
+            it.loss_percent() > CONGESTED_PERCENT && (trickles || pings.is_in_reach(id))
+        });
         let reach = Reach {
             registry_version: registry.version,
             stores,
             is_deaf: self.fleet.pings.is_deaf() || self.takeover.hearing.misses_most,
             answers_poorly: self.takeover.poor_answers.have_lasted,
             top_relays,
-            is_congested: top_relays > 0
-                && losses.first().is_some_and(|&it| it > CONGESTED_PERCENT),
+            is_congested: top_relays > 0 && congested.count() * 2 > pongs.len(),
             loss_percent: losses.get(losses.len().saturating_sub(1) / 2).copied().unwrap_or(0),
         };
         self.takeover.pongs = Pongs(pongs);
@@ -131,6 +160,24 @@ impl Querier {
         }
     }
 
+    /// Hosts that came after their answer were slow, and not lost on this querier's link. They would be
+    /// as slow for any other.
+    fn pardon_lateness(&mut self) {
+        let poor = &mut self.takeover.poor_answers;
+        let lacking = |began: &Time| {
+            self.sweeps.iter().chain(&self.closed).find(|it| it.started_at == *began)
+        };
+        poor.lacked_hosts.retain(|it| lacking(it).is_some());
+        if poor
+            .lacked_hosts
+            .extract_if(.., |it| !lacking(it).is_some_and(OpenSweep::lacks_many))
+            .count()
+            > 0
+        {
+            (poor.first_at, poor.have_lasted) = (None, false);
+        }
+    }
+
     /// Takes an answer that lacks too much to be verified. It says something of this querier's link only
     /// if the sweep was its own from the start, and had routes, room and time.
     pub(in crate::querier) fn count_poor_answer(&mut self, now: Time, sweep: &OpenSweep) {
@@ -144,6 +191,9 @@ impl Querier {
             let poor = &mut self.takeover.poor_answers;
             poor.have_lasted |= *poor.first_at.get_or_insert(now) <= sweep.started_at;
             poor.in_charge_at = now;
+            if !poor.lacked_hosts.contains(&sweep.started_at) && sweep.lacks_many() {
+                poor.lacked_hosts.push(sweep.started_at);
+            }
         }
     }
 
@@ -155,9 +205,10 @@ impl Querier {
     /// Takes a pong that was authentic and new.
     pub(in crate::querier) fn count_pong(&mut self, now: Time, frame: Frame<'_>) -> Option<()> {
         self.takeover.testator.heard_at = now;
-        let (came, _) = self.takeover.pongs.0.get_mut(&RelayId(frame.id))?;
-        let is_in_time =
-            self.fleet.pings.latest() - frame.peek::<Pong>()?.number < IN_TIME_FOR_PINGS;
-        is_in_time.then(|| *came = came.saturating_add(1))
+        let (echoes, latest) =
+            (self.takeover.pongs.0.get_mut(&RelayId(frame.id))?, self.fleet.pings.latest());
+        echoes.trickled_after = (echoes.loss_percent() > CONGESTED_PERCENT).then_some(latest);
+        let is_in_time = latest - frame.peek::<Pong>()?.number < IN_TIME_FOR_PINGS;
+        is_in_time.then(|| echoes.came = echoes.came.saturating_add(1))
     }
 }

@@ -170,6 +170,36 @@ fn a_fleet_that_is_asked_too_much_keeps_its_sweeper() {
     }
 }
 
+/// Returns how often the role moved while these hosts replied so late, and questions came this often.
+fn moves_beside_slow_hosts(is_slow: fn(usize) -> bool, late_ms: u64, every_ms: u64) -> u32 {
+    let mut queriers = Queriers::new(1);
+    let first = queriers.pair.world.agent_port(0);
+    queriers.pair.world.hold_back(move |it| it.checked_sub(first).is_some_and(is_slow), late_ms);
+    for step in 0..240 {
+        if step % (every_ms / 100) == 0 {
+            queriers.pair.world.submit(&format!("n < 20 && n != -{}", step + 1));
+        }
+        queriers.step();
+    }
+    let mut answers = queriers.pair.world.replies.values().flatten();
+    assert!(answers.any(|it| it.status == Status::Suspect), "the slow hosts spoiled no answer");
+    queriers.moves()
+}
+
+#[test]
+fn stores_that_reply_after_the_answer_do_not_move_the_sweepers_role() {
+    for every_ms in [200, 1200, 4000] {
+        assert_eq!(moves_beside_slow_hosts(|n| n % 12 < 2, 3200, every_ms), 0, "{every_ms} ms");
+    }
+}
+
+#[test]
+fn scattered_hosts_that_reply_after_the_answer_do_not_move_the_sweepers_role() {
+    for every_ms in [200, 1200, 4000] {
+        assert_eq!(moves_beside_slow_hosts(|n| n % 23 == 22, 3200, every_ms), 0, "{every_ms} ms");
+    }
+}
+
 /// Repeats bring some hosts, so a sweep may miss more or less than half of them.
 #[test]
 fn a_sweeper_whose_own_link_passes_pongs_and_one_reply_in_a_hundred_is_replaced_within_12_s() {
