@@ -37,6 +37,10 @@ const PONGS_ON_THEIR_WAY: u64 = 15;
 const PINGS_TO_STAY_DOWN: u64 = 35;
 /// Hosts take up to this many to find a relay that is back.
 const PINGS_TO_SETTLE: u64 = 150;
+/// A relay that goes down again within this many pings of counting as steady takes four times as long to
+/// count so again, up to the second figure. Each change of the extra paths costs a version of the registry.
+const PINGS_TO_RELAPSE: u64 = 450;
+const MOST_PINGS_TO_STEADY: u64 = 6000;
 /// While no top relay answers, each ping also goes to this many others. A querier that none has
 /// answered through `PINGS_WHEN_CUT_OFF` may be at fault itself.
 const SCOUTS: u64 = 3;
@@ -76,6 +80,8 @@ struct Link {
     /// Its value when the relay last ended a run of misses, and one that had it taken for down.
     resumed_after: u64,
     revived_after: Option<u64>,
+    /// Its value when the relay counts as steady again, and how long it was last given for that.
+    steady: Option<(u64, u64)>,
     /// The number of the ping that ended its latest spell out of reach. Pongs that are only late make none.
     back_at: u64,
     /// By how many pings its quickest pong was behind, and the value of `sent` when one last was by far more.
@@ -93,6 +99,13 @@ impl Link {
         }
         if std::mem::take(&mut self.missed) > MISSES_WHEN_DOWN {
             self.revived_after = Some(sent);
+            let has_stayed_down = sent - self.missed_from >= PINGS_TO_STAY_DOWN;
+            let pings = match self.steady.filter(|it| self.missed_from < it.0 + PINGS_TO_RELAPSE) {
+                Some((_, last)) if has_stayed_down => MOST_PINGS_TO_STEADY.min(4 * last),
+                Some((_, last)) => last,
+                None => PINGS_TO_SETTLE,
+            };
+            self.steady = Some((sent + pings, pings));
         }
     }
 
@@ -200,7 +213,7 @@ impl Pings {
             Pulse::Down
         } else if self.is_silent(relay) || !link.has_answered || !is_recent {
             Pulse::Unknown
-        } else if link.is_settling(self.sent) {
+        } else if link.steady.is_some_and(|it| self.sent < it.0) {
             Pulse::Back
         } else {
             Pulse::Steady

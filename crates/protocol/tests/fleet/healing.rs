@@ -71,6 +71,24 @@ fn a_dead_layer_is_gone_round_until_it_returns_and_no_relay_is_named() {
     }
 }
 
+/// The top relays are down for 10 s in every 40.
+#[test]
+fn relays_that_keep_failing_keep_their_extra_paths_and_cost_few_versions_of_the_registry() {
+    let mut world = watched(30, 1);
+    let mut versions = Vec::new();
+    for _ in 0..4 {
+        world.kill(&in_layer(&world, 0));
+        run(&mut world, 10);
+        world.heal();
+        run(&mut world, 30);
+        versions.push(world.registry.version);
+    }
+    assert_eq!(versions[1], versions[3], "the paths came and went: {versions:?}");
+    ping(&mut world, 6000);
+    assert_whole_at_last(&run(&mut world, 5));
+    assert_eq!(world.registry.extra_paths, BTreeSet::new());
+}
+
 #[test]
 fn dead_top_relays_are_gone_round_within_two_seconds_only_if_no_route_is_left() {
     for spared in [0, 1] {
