@@ -71,6 +71,23 @@ fn a_host_cannot_be_made_to_seem_prompt_for_other_sweeps_and_late_for_a_question
     assert_exactly(&world.ask("n == 0"), 1);
 }
 
+/// The sweeper waits for a host that counts as slow, and for no other that is 1.3 s late.
+#[test]
+fn a_host_that_was_late_only_beside_many_queries_counts_as_slow_for_40_seconds() {
+    let is_waited_for = |queries: usize, later_s| {
+        let mut world = with_a_late_match(1300);
+        (1..=queries).for_each(|n| _ = world.submit(&format!("n < 30 && n != -{n}")));
+        world.wait(4);
+        world.heal();
+        world.wait(later_s);
+        let slow = world.agent_port(0);
+        world.hold_back(move |port| port == slow, 1300);
+        world.ask("n < 30").count == Some(30)
+    };
+    let waited = [(20, 30), (20, 45), (1, 45)].map(|(n, later_s)| is_waited_for(n, later_s));
+    assert_eq!(waited, [true, false, true]);
+}
+
 #[test]
 fn once_two_stores_have_had_late_hosts_others_are_counted_the_first_time() {
     let mut world = with_a_late_match(0);
