@@ -173,7 +173,8 @@ export async function exchange(origin, method, path, options) {
     const reader = response.body?.getReader();
     for (let piece; (piece = (await reader?.read())?.value); awaitMore()) pieces.push(piece);
     const text = await new Blob(pieces).text();
-    return { ok: response.ok, code: response.status, text, isOutOfDate };
+    const retryAfterMs = 1000 * Number(response.headers.get("retry-after"));
+    return { ok: response.ok, code: response.status, text, isOutOfDate, retryAfterMs };
   } catch {
     return null;
   } finally {

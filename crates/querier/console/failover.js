@@ -15,6 +15,10 @@ const TRAVEL_MS = 300;
 const LEAST_USEFUL_MS = 1000;
 const PROBE_EVERY_MS = 300;
 const PROBE_WITHIN_MS = 500;
+/** The `Retry-After` of a 429 that came as an event, and so with no headers. */
+const OVERLOAD_PAUSE_MS = 1000;
+/** An overloaded fleet is not asked again with less time left than this. */
+const WORTH_QUEUEING_MS = 2500;
 /** A querier that still cannot save after this long is not just waiting for an election. */
 const ELECTION_MS = 1750;
 
@@ -34,6 +38,8 @@ export async function ask(where, options = {}, onProgress = null) {
   let mostHeard = 0;
   /** The querier of the newest attempt, for as long as it passes its probes. */
   let able = null;
+  /** All queriers lead to one sweeper, so after a 429 none is asked until then. */
+  let quietUntil = 0;
 
   async function post(origin, extra = {}) {
     const body = { where, ...options, ...extra, timeout_ms: Math.round(left() - TRAVEL_MS) };
@@ -48,6 +54,10 @@ export async function ask(where, options = {}, onProgress = null) {
       },
     });
     if (worth(reply) > worth(best)) best = reply;
+    if (reply?.code === 429) {
+      const spread = 1 + Math.random() / 5;
+      quietUntil = performance.now() + (reply.retryAfterMs || OVERLOAD_PAUSE_MS) * spread;
+    }
     if (worth(reply) === FINAL && !signal.aborted) {
       settled.abort();
       prefer(origin);
@@ -81,11 +91,20 @@ export async function ask(where, options = {}, onProgress = null) {
     if (state === "not ready") cannotSave(origin);
   }
 
+  /** Sits out any `Retry-After`, unless too little time would be left. */
+  async function mayAskAgain() {
+    const pause = quietUntil - performance.now();
+    if (pause > 0 && left() - pause < WORTH_QUEUEING_MS) return false;
+    if (pause > 0) await sleep(pause, signal);
+    return mayStart();
+  }
+
   const origins = session.queriers;
-  do {
-    for (const origin of origins) if (mayStart() && !open.has(origin)) await attempt(origin);
-    await sleep(PROBE_EVERY_MS, signal);
-  } while (mayStart() && best?.code !== 429);
+  for (let turn = 0; await mayAskAgain(); turn++) {
+    const origin = origins[turn % origins.length];
+    if (!open.has(origin)) await attempt(origin);
+    if (origin === origins.at(-1)) await sleep(PROBE_EVERY_MS, signal);
+  }
   while (attempts.length > 0) await attempts.pop();
   return best?.ok ? parse(best.text) : refuse(best);
 }

@@ -56,7 +56,7 @@ pub fn allow_other_queriers(peers: &[Peer]) -> CorsLayer {
         .allow_origin(origins)
         .allow_methods([Method::GET, Method::POST, Method::PUT, Method::DELETE])
         .allow_headers([header::AUTHORIZATION, header::CONTENT_TYPE, key, change])
-        .expose_headers([HeaderName::from_static(OUT_OF_DATE_HEADER)])
+        .expose_headers([HeaderName::from_static(OUT_OF_DATE_HEADER), header::RETRY_AFTER])
         .max_age(Duration::from_secs(3600))
 }
 

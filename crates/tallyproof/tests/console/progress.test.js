@@ -66,6 +66,25 @@ test("an earlier question's progress is dropped, and a stream that breaks off is
   assert.match(await page.locator(".headline").textContent(), /300 hosts match$/);
 });
 
+test("after a 429 no querier is asked until its Retry-After has passed", async (t) => {
+  const page = await signedIn(t, browser, lab, "ask");
+  const askedAt = (retryAfter) =>
+    page.evaluate(async (seconds) => {
+      const [{ ask }, real, times] = [await import("/console/failover.js"), window.fetch, []];
+      window.fetch = async (url, request) => {
+        if (request?.method !== "POST") return real(url, request);
+        if (times.push(performance.now()) > 1) return Response.json({ saved: true });
+        return Response.json({}, { status: 429, headers: { "retry-after": seconds } });
+      };
+      await ask("n < 3").catch(() => {});
+      window.fetch = real;
+      return times;
+    }, retryAfter);
+  const [first, second] = await askedAt("1");
+  assert.ok(second - first >= 990, `it asked again after ${second - first} ms`);
+  assert.equal((await askedAt("3")).length, 1);
+});
+
 test("progress counts the hosts that are not waited for", async (t) => {
   const page = await signedIn(t, browser, lab, "ask");
   const shown = await page.evaluate(async () => {
