@@ -4,7 +4,7 @@
 
 **Found by** the runs with [a million hosts](../a-million-hosts.md).
 
-**How it showed.** One machine of twenty kept stalling. An idle fleet issued a registry every 10 s, and each querier spent 0.7 of a core on that.
+**How it showed.** One machine of twenty lost much of its time and packets. An idle fleet issued a registry every 10 s, and each querier's API threads took 0.7 of a core.
 
 **Cause.** An extra path ended once the relays that it went round had been back for 15 s, however often they had failed. Each end and each new start is a version of the registry.
 
