@@ -32,6 +32,9 @@ pub struct Config {
     pub link_filter: Option<Arc<dyn crate::link_filter::LinkFilter>>,
     #[cfg(feature = "test-hooks")]
     pub clock_error_ms: i64,
+    /// Each write of the log takes at least this long, with its sync.
+    #[cfg(feature = "test-hooks")]
+    pub least_write_time: Arc<std::sync::Mutex<std::time::Duration>>,
     /// It leaves no marks as a leader, and doubts no disks, like an earlier release.
     #[cfg(feature = "test-hooks")]
     pub omits_marks: bool,
@@ -72,6 +75,8 @@ impl Config {
             link_filter: None,
             #[cfg(feature = "test-hooks")]
             clock_error_ms: 0,
+            #[cfg(feature = "test-hooks")]
+            least_write_time: Arc::default(),
             #[cfg(feature = "test-hooks")]
             omits_marks: false,
             #[cfg(feature = "test-hooks")]

@@ -16,6 +16,7 @@ mod config;
 mod consensus;
 mod continuity;
 mod damaged;
+mod election_pace;
 mod fast_election;
 mod format;
 mod history;

@@ -37,6 +37,16 @@ const SLOW_WRITE: Duration = Duration::from_millis(400);
 /// Another's disk is better only if it is so many times as fast.
 const CLEARLY_FASTER: u32 = 4;
 
+/// How long a querier's writes take, with their syncs. A disk is slow by its quickest, and fast by its
+/// latest. So disks that slow down together never seem to differ, whichever has written more since.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct WriteTime {
+    /// Of the last few, or nothing if there have lately been none.
+    pub quickest: Duration,
+    /// The last, or the one under way if that has taken longer.
+    pub latest: Duration,
+}
+
 /// What a querier says of itself in reply to a pulse.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Pulse {
@@ -49,6 +59,7 @@ pub struct Pulse {
     /// For each querier that replies to it.
     #[serde(default)]
     seen: BTreeMap<NodeId, Losses>,
+    /// Its [`WriteTime::latest`].
     #[serde(default)]
     write_time: Duration,
 }
@@ -65,8 +76,7 @@ pub struct Links {
     own: NodeId,
     others_needed: usize,
     is_retiring: bool,
-    /// See [`crate::store::Store::write_time`].
-    pub write_time: Duration,
+    pub write_time: WriteTime,
     /// Its last pause, and the one before.
     paused_at: [Option<Instant>; 2],
     peers: BTreeMap<NodeId, Link>,
@@ -111,7 +121,7 @@ impl Links {
             own,
             others_needed,
             is_retiring: false,
-            write_time: Duration::ZERO,
+            write_time: WriteTime::default(),
             paused_at: [None; 2],
             peers,
             poor_until: BTreeMap::new(),
@@ -175,10 +185,17 @@ impl Links {
 
     /// Whether this querier would hold the others up, although they get its heartbeats. So only it can know.
     pub fn is_a_drag(&self, now: Instant) -> bool {
-        let is_faster =
-            |it: &Pulse| it.is_willing && CLEARLY_FASTER * it.write_time < self.write_time;
+        let own = self.write_time.quickest;
+        let is_faster = |it: &Pulse| it.is_willing && CLEARLY_FASTER * it.write_time < own;
         let faster = self.replies_heard().filter(|it| is_faster(it.1)).count();
-        self.write_time > SLOW_WRITE && faster > self.others_needed || self.cannot_be_called(now)
+        own > SLOW_WRITE && faster > self.others_needed || self.cannot_be_called(now)
+    }
+
+    /// How long it takes for enough of the others to save a vote.
+    pub fn voters_write_time(&self) -> Duration {
+        let mut times = Vec::from_iter(self.replies_heard().map(|it| it.1.write_time));
+        times.sort();
+        times.into_iter().take(self.others_needed).max().unwrap_or_default()
     }
 
     /// Whether every majority that this querier can call has some that cannot call it, as behind a firewall.
@@ -199,7 +216,7 @@ impl Links {
         let seen = replying.map(|(&id, it)| (id, it.losses(now))).collect();
         let has_paused = self.paused_at[0].is_some_and(|at| now < at + PAUSE_EXCUSES_FOR);
         let keeps_pausing = self.paused_at[1].is_some_and(|at| now < at + PAUSES_KEPT_FOR);
-        let (is_willing, write_time) = (is_sound && !self.is_retiring, self.write_time);
+        let (is_willing, write_time) = (is_sound && !self.is_retiring, self.write_time.latest);
         Pulse { is_willing, has_paused, keeps_pausing, seen, write_time }
     }
 
@@ -414,10 +431,21 @@ mod tests {
             for (link, time) in links.peers.values_mut().zip(times) {
                 link.last_reply.as_mut().unwrap().write_time = time;
             }
-            links.write_time = times[4];
+            links.write_time.quickest = times[4];
             assert_eq!(links.poorly_linked(true, Instant::now()).contains(&5), is_poor, "{ms:?}");
             assert!(heir.contains(&links.heir().unwrap()), "{ms:?}");
         }
+    }
+
+    #[test]
+    fn the_first_querier_to_have_only_slow_writes_stays_if_the_others_have_had_one() {
+        let (mut links, now) = (play(5000, &[], |_| true, |_, _| 30).1, Instant::now());
+        let [fast, slow] = [5, 600].map(Duration::from_millis);
+        links.write_time = WriteTime { quickest: fast, latest: slow };
+        let of_the_others = links.pulse(true, now);
+        (1..5).for_each(|peer| links.hear(peer, Some(of_the_others.clone())));
+        links.write_time.quickest = slow;
+        assert!(!links.is_a_drag(now));
     }
 
     #[test]

@@ -3,8 +3,8 @@
 mod metering;
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -19,6 +19,7 @@ use crate::appliers::Appliers;
 use crate::barriers::Barriers;
 use crate::clocks::Clocks;
 use crate::consensus::{LeaderId, LogId, Types, Vote};
+use crate::election_pace::Backed;
 use crate::kinship::{Kinship, different_histories};
 use crate::peer_status::PeerStatus;
 use crate::peers::{Peers, Reply, Request};
@@ -52,6 +53,7 @@ pub struct Node {
     pub leader: watch::Sender<Option<NodeId>>,
     /// The vote of a leader whose process has ended, although its lease has not.
     pub dead_leader: watch::Sender<Option<Vote>>,
+    pub backed: Mutex<Backed>,
     pub handler: watch::Sender<Option<Handler>>,
     pub listener: watch::Sender<Option<Listener>>,
     /// See [`crate::keepers`].
@@ -144,6 +146,7 @@ impl Node {
             lifecycle: watch::Sender::default(),
             leader: watch::Sender::new(None),
             dead_leader: watch::Sender::new(None),
+            backed: Mutex::default(),
             handler: watch::Sender::new(None),
             listener: watch::Sender::new(None),
             kept_check: watch::Sender::new(None),

@@ -203,6 +203,8 @@ async fn take_part(
     let log = log.min(memory.acknowledged.or(log));
 
     let (id, config) = (node.config.id, consensus::raft_config(node.config.kept_log_entries));
+    #[cfg(feature = "test-hooks")]
+    store.slow_down(node.config.least_write_time.clone());
     let raft = Raft::new(
         id,
         config,

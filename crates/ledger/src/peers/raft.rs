@@ -1,7 +1,7 @@
 //! `openraft`'s outgoing messages.
 
 use std::io;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use openraft::alias::SnapshotOf;
@@ -12,9 +12,11 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
+use tokio::time::sleep;
 
 use super::{Reply, Request, timeout_for, transfer};
 use crate::consensus::{LEASE, Types, Vote, size_bytes};
+use crate::election_pace::{Backed, Candidate, Disks};
 use crate::node::Node;
 use crate::store::SnapshotData;
 use crate::trimming::FURTHEST_BEHIND_BYTES;
@@ -51,6 +53,19 @@ impl Network {
             Some((latest, began)) if latest >= vote => began,
             _ => election.insert((vote, Instant::now())).1,
         }
+    }
+}
+
+impl Node {
+    pub(super) fn backed(&self) -> MutexGuard<'_, Backed> {
+        self.backed.lock().expect("no panic under this lock")
+    }
+
+    pub(super) fn disks(&self) -> Disks {
+        let store = self.store().ok();
+        let own = store.as_ref().map(|it| it.write_time().latest).unwrap_or_default();
+        let sync_time = own.max(self.peers.links().voters_write_time());
+        Disks { sync_time, vote_saved_at: store.and_then(|it| it.vote_saved_at()) }
     }
 }
 
@@ -136,6 +151,12 @@ impl RaftNetworkV2<Types> for Client {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        // Voters with slow disks would miss the window. So they are first asked for a vote that does not
+        // count, and have it saved when they are asked again.
+        let sync_time = self.network.node.peers.links().voters_write_time();
+        if sync_time > VOTE_WINDOW / 2 {
+            _ = tokio::join!(self.request_vote(request.clone(), false), sleep(sync_time));
+        }
         let began = self.network.election_began(request.vote);
         let response = self.request_vote(request, false).await?;
         // Checked after the reply, because this process may have been paused in between.
@@ -150,7 +171,15 @@ impl RaftNetworkV2<Types> for Client {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        self.request_vote(request, true).await
+        let node = &self.network.node;
+        let own = Candidate { id: node.config.id, log: request.last_log_id };
+        let check = || match node.backed().allows(own, &node.disks(), Instant::now()) {
+            true => Ok(()),
+            false => Err(Unreachable::from_string("another election is waiting for the disks")),
+        };
+        check()?;
+        let response = self.request_vote(request, true).await?;
+        Ok(check().map(|()| response)?)
     }
 
     async fn transfer_leader(

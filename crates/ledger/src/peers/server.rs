@@ -12,6 +12,7 @@ use tokio::task::JoinSet;
 use super::message::Hello;
 use super::{Connection, HELLO_TIMEOUT, Reply, Request, transfer, within};
 use crate::consensus::Types;
+use crate::election_pace::Candidate;
 use crate::node::Node;
 use crate::{Unavailable, absence, appliers, calls, kinship};
 
@@ -182,6 +183,13 @@ async fn vote(
     if request.last_log_id < log_watermark {
         return Err(Unavailable::new("the candidate lacks entries that may have been saved"));
     }
-    let response = if trial { raft.pre_vote(request).await } else { raft.vote(request).await };
-    response.map_err(Unavailable::new)
+    if !trial {
+        return raft.vote(request).await.map_err(Unavailable::new);
+    }
+    let candidate = Candidate { id: request.vote.leader_id.node_id, log: request.last_log_id };
+    let mut response = raft.pre_vote(request).await.map_err(Unavailable::new)?;
+    // Only now, since the request may have waited for a vote to be saved.
+    response.vote_granted =
+        response.vote_granted && node.backed().back(candidate, &node.disks(), Instant::now());
+    Ok(response)
 }

@@ -16,6 +16,7 @@ use super::keys::{self, ENTRY};
 use super::{Fault, OldLog, STALL, Store, decode, encode};
 use crate::Revision;
 use crate::consensus::{Entry, LogId, Types, Vote, size_bytes};
+use crate::links::WriteTime;
 
 const MAX_QUEUED_JOBS: usize = 256;
 /// How much goes to a follower in one message.
@@ -43,6 +44,9 @@ pub(super) struct Tail {
     writing_since: Option<Instant>,
     /// When each of the last few writes ended, and how long it took with its sync.
     last_writes: [Option<(Instant, Duration)>; 3],
+    vote_saved_at: Option<Instant>,
+    #[cfg(feature = "test-hooks")]
+    least_write_time: Arc<std::sync::Mutex<Duration>>,
     pub(super) applying_since: Option<Instant>,
     /// The last entry that was applied since the store was opened, and the last of those that a sync covered.
     pub(super) applied: Revision,
@@ -102,6 +106,11 @@ fn write_jobs(store: &Store, mut queue: mpsc::Receiver<Job>) {
         store.tail().writing_since = Some(began);
         let written = writes.into_iter().try_for_each(|write| write(store));
         let result = written.and_then(|()| store.sync_log());
+        #[cfg(feature = "test-hooks")]
+        {
+            let least = *store.tail().least_write_time.lock().expect("no panic under this lock");
+            std::thread::sleep(least.saturating_sub(began.elapsed()));
+        }
         let mut tail = store.tail();
         tail.writing_since = None;
         tail.last_writes.rotate_right(1);
@@ -157,7 +166,9 @@ impl RaftLogStorage<Types> for Log {
     }
 
     async fn save_vote(&mut self, &vote: &Vote) -> io::Result<()> {
-        self.write(move |store| store.put_vote(vote)).await
+        self.write(move |store| store.put_vote(vote)).await?;
+        self.store.tail().vote_saved_at = Some(Instant::now());
+        Ok(())
     }
 
     async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>
@@ -218,12 +229,24 @@ impl Store {
         self.reads_hang() || lasts(writing_since, STALL) || lasts(applying_since, 4 * STALL)
     }
 
-    /// The quickest of the last few writes, or nothing if there have lately been none.
-    pub fn write_time(&self) -> Duration {
-        let writes = self.tail().last_writes;
+    pub fn write_time(&self) -> WriteTime {
+        let Tail { last_writes: writes, writing_since, .. } = *self.tail();
         let is_recent = writes[0].is_some_and(|it| it.0.elapsed() < WRITE_TIME_KEPT_FOR);
         let quickest = writes.map(|it| it.map(|it| it.1)).into_iter().min().flatten();
-        quickest.filter(|_| is_recent).unwrap_or_default()
+        let latest = writes[0].map(|it| it.1).max(writing_since.map(|it| it.elapsed()));
+        WriteTime {
+            quickest: quickest.filter(|_| is_recent).unwrap_or_default(),
+            latest: latest.unwrap_or_default(),
+        }
+    }
+
+    pub fn vote_saved_at(&self) -> Option<Instant> {
+        self.tail().vote_saved_at
+    }
+
+    #[cfg(feature = "test-hooks")]
+    pub fn slow_down(&self, least_write_time: Arc<std::sync::Mutex<Duration>>) {
+        self.tail().least_write_time = least_write_time;
     }
 
     /// Before Raft starts: raises the vote to at least `vote`, and starts an empty log with `first`.

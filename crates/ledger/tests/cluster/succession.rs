@@ -112,3 +112,25 @@ async fn queriers_find_a_leader_again_although_no_call_has_time_to_open_a_connec
     cluster.cuts.heal();
     cluster.save(1, 0..1).await;
 }
+
+/// Five queriers, whose writes all take this long from now on.
+async fn slowed_down(write_time: Duration) -> Cluster {
+    let (mut cluster, least) = (Cluster::stopped(5), Arc::default());
+    let slow = |it| Config { least_write_time: Arc::clone(&least), ..it };
+    cluster.start_with(&cluster.ids(), slow).await;
+    cluster.ready().await;
+    cluster.save(1, 0..3).await;
+    *least.lock().unwrap() = write_time;
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_is_replaced_although_every_sync_takes_longer_than_an_elections_timeout() {
+    for write_ms in [600, 1100] {
+        let mut cluster = slowed_down(Duration::from_millis(write_ms)).await;
+        let leader = cluster.leader().await;
+        cluster.stop(&[leader]).await;
+        let (other, change) = (cluster.all_but(&[leader])[0], Change::new().put(T, "key", ""));
+        cluster.at(other).change(change, long_deadline()).await.unwrap();
+    }
+}
