@@ -6,10 +6,11 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 pub const KEEPSAKES: &str = "/v1/keepsakes";
-/// On the reply to a change that no keeper is known to have.
+/// On the reply to a change that too few keepers are known to have.
 pub const NOT_KEPT_HEADER: &str = "tallyproof-not-kept";
-pub const NOT_KEPT: &str = "The change is made, but none of the 16 oldest relays is known to have it, so \
-    restoring an earlier backup would undo it without a trace. Start one of those, or take a backup.";
+pub const NOT_KEPT: &str = "The change is made, but too few of the 16 oldest relays are known to have it, \
+    so restoring an earlier backup may undo it without a trace. Check that those relays run and have room \
+    on their disks, or take a backup.";
 pub const AWAITS_A_KEEPER: &str = "Most queriers have restarted, and none of the 16 oldest relays has \
     shown since that their disks are the latest. Start one of those, if there is any. If you know that \
     the disks are the latest, run `tallyproof restore confirm` on a querier.";

@@ -138,6 +138,8 @@ impl Shelf {
             }
             KeeperReply::Unchanged | KeeperReply::Newer => {}
             KeeperReply::Keep { keepsake } => {
+                // If the write fails, this relay must not pass its old one off as the last.
+                held.current_at = None;
                 files::write_synced(&self.path, &serde_json::to_vec(&keepsake)?)?;
                 *held = Held { current_at: asked_at, ..Held::of(&keepsake) };
                 self.replaced.notify_all();

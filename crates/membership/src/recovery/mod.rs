@@ -28,10 +28,11 @@ use crate::edits::{HOST_REMOVAL, Pending, RELAY_REMOVAL, pending_key};
 use crate::registry::{Fleet, Numbered};
 use crate::restore::done_since::DoneSince;
 use crate::restore::held_edits::AGAIN;
-use crate::restore::keepsake::{Contents, keepers};
+use crate::restore::keepsake::{Contents, KEEPERS, Layout, keepers};
 use crate::restore::knowledge::{Knowledge, Moment, Regained};
 use crate::restore::loss::{A_ROTATION, EVERY_ANSWER, Loss, NOT_KEPT_THEN, THE_LATEST, UNRECORDED};
 use crate::restore::mark::{self, Mark, unrecorded_restore};
+use crate::restore::quorum::is_quorum;
 use crate::restore::{held_edits, last_touch, vouched};
 use crate::rotation::{self, Rotator};
 use crate::turned_away::Applicant;
@@ -67,6 +68,18 @@ impl Returns {
 
     fn sound(&self) -> usize {
         self.of_keepers().filter(|row| !row.value.is_empty()).count()
+    }
+
+    /// Whether a change that was kept after the `newest` would have shown. That was kept by the keepers of
+    /// its own time, which the backup may not know.
+    fn are_enough(&self, registry: &Registry, newest: &Contents) -> bool {
+        let sound = self.of_keepers().filter(|row| !row.value.is_empty());
+        let sound = sound.filter_map(|row| registry.relays.get(row.key.parse::<usize>().ok()?));
+        let sound = Vec::from_iter(sound.map(|it| it.key));
+        let has_its_own = |layout: &Layout| {
+            is_quorum(layout.relays.iter().take(KEEPERS).map(|it| sound.contains(&it.1)))
+        };
+        2 * self.sound() > self.keepers && newest.layout.as_ref().is_none_or(has_its_own)
     }
 }
 
@@ -380,7 +393,7 @@ impl Recovery {
                     &last_touch::of(&self.ledger, keepers(registry))?,
                     &last_touch::of(&self.ledger, last_touch::bystanders(registry))?,
                 );
-            mark.tokens_known = 2 * returns.sound() > returns.keepers && !mark.may_be_stale;
+            mark.tokens_known = returns.are_enough(registry, newest) && !mark.may_be_stale;
         }
         // Each restore leaves a history behind, so there may be several that the ledger lacks.
         let knowledge = Knowledge::of(&self.ledger)?;

@@ -17,8 +17,9 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::done_since::DoneSince;
-use super::keepsake::{Contents, DATED_BY, tables_in_it};
+use super::keepsake::{Contents, DATED_BY, keepers, tables_in_it};
 use super::mark::Mark;
+use super::quorum::is_quorum;
 use super::vouched;
 use crate::expired::Expired;
 use crate::hardware;
@@ -32,6 +33,7 @@ const AWAIT_KEEPERS: Duration = Duration::from_secs(2);
 
 pub struct Keepsakes {
     ledger: Ledger,
+    fleet: Arc<Fleet>,
     own: watch::Sender<Option<Arc<Keepsake>>>,
     sources: Vec<watch::Receiver<Revision>>,
     /// The revision that each keeper last said it holds, and when.
@@ -47,7 +49,7 @@ impl Keepsakes {
     ) -> Arc<Self> {
         let sources = tables_in_it().chain(DATED_BY).map(|table| ledger.watch(table)).collect();
         let (own, held) = Default::default();
-        let keepsakes = Arc::new(Self { ledger, own, sources, held });
+        let keepsakes = Arc::new(Self { ledger, fleet, own, sources, held });
         let shared = Arc::downgrade(&keepsakes);
         keepsakes.ledger.check_kept_with(move |revision| {
             let keepsakes = shared.upgrade();
@@ -57,7 +59,7 @@ impl Keepsakes {
             };
             check.boxed()
         });
-        tasks.spawn(keepsakes.clone().follow(fleet, expired));
+        tasks.spawn(keepsakes.clone().follow(expired));
         keepsakes
     }
 
@@ -85,7 +87,7 @@ impl Keepsakes {
         self.held.send_modify(|held| _ = held.insert(keeper, (revision, Instant::now())));
     }
 
-    /// Waits for the keepers to take every change so far. False if none is known to have done so.
+    /// Waits for the keepers to take every change so far. False if too few are known to have done so.
     pub async fn are_kept(&self, due: Instant) -> bool {
         let (revision, due) = (self.revision(), due.min(Instant::now() + AWAIT_KEEPERS));
         let left = || due.saturating_duration_since(Instant::now());
@@ -93,19 +95,23 @@ impl Keepsakes {
             || timeout(left(), self.ledger.is_kept_elsewhere(revision)).await == Ok(true)
     }
 
-    /// Waits until most of the keepers that call this querier have this revision on their disks. Returns
-    /// whether any has, or the fleet has none.
+    /// Whether so many keepers have this revision on their disks that no restore can finish without it, or
+    /// the fleet has none. It waits for that, and for most of the holders that call this querier.
     async fn is_kept_here(&self, revision: Revision, within: Duration) -> bool {
-        let is_held = |held: &HashMap<_, (Revision, Instant)>| {
+        let keepers = Vec::from_iter(keepers(&self.fleet.registry()));
+        let is_kept = |held: &HashMap<_, (Revision, Instant)>| {
+            is_quorum(keepers.iter().map(|it| held.get(it).is_some_and(|it| it.0 >= revision)))
+        };
+        let is_over = |held: &HashMap<_, (Revision, Instant)>| {
             let in_touch = held.values().filter(|it| it.1.elapsed() < OUT_OF_TOUCH_AFTER);
             let lacking = in_touch.clone().filter(|it| it.0 < revision).count();
-            lacking == 0 || 2 * lacking < in_touch.count()
+            lacking == 0 || (2 * lacking < in_touch.count() && is_kept(held))
         };
         if self.own.borrow().is_some() {
-            timeout(within, self.held.subscribe().wait_for(is_held)).await.ok();
+            timeout(within, self.held.subscribe().wait_for(is_over)).await.ok();
         }
-        let is_held = self.held.borrow().values().any(|it| it.0 >= revision);
-        is_held || vouched::read(&self.ledger).is_ok_and(|it| !it.has_keepsakes)
+        let is_kept = is_kept(&self.held.borrow());
+        is_kept || vouched::read(&self.ledger).is_ok_and(|it| !it.has_keepsakes)
     }
 
     /// Waits until there is one that should replace the one with this label.
@@ -122,7 +128,8 @@ impl Keepsakes {
         own.wait_for(|it| it.as_ref().is_some_and(|it| replaces(it.label))).await.ok()?.clone()
     }
 
-    async fn follow(self: Arc<Self>, fleet: Arc<Fleet>, expired: Arc<Expired>) {
+    async fn follow(self: Arc<Self>, expired: Arc<Expired>) {
+        let fleet = &self.fleet;
         fleet.settled().await;
         let (ledger, mut watches) = (&self.ledger, self.sources.clone());
         loop {

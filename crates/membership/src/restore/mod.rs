@@ -20,6 +20,7 @@ pub(crate) mod loss;
 pub mod mark;
 pub mod milestones;
 pub mod placed;
+pub mod quorum;
 mod roll;
 pub mod roll_call;
 pub mod vouched;

@@ -1,7 +1,9 @@
 //! Whoever was shut out before a restore, or during it, stays out.
 
 use rustix::process::Signal;
+use serde_json::Value;
 use tallyproof_api::enrolment::AgentApplication;
+use tallyproof_api::restore::NOT_KEPT;
 use tallyproof_registry::SecretKey;
 
 use crate::recovery::{await_keepsakes, await_whole, status};
@@ -260,4 +262,83 @@ fn a_host_that_enrolled_since_the_backup_is_still_known_by_its_hardware() {
     restore_whole(&mut rig);
     let refusal = String::from_utf8(apply(&rig, &new).body).unwrap();
     assert!(refusal.contains("may still be running"), "it is taken for another machine: {refusal}");
+}
+
+/// Revokes a token while the `unaware` relays are frozen, and restores the backup while only those run.
+/// Returns whether the revocation warned.
+fn revoke_and_restore_from(rig: &mut Rig, unaware: &[&str], aware: &[&str]) -> bool {
+    unaware.iter().for_each(|it| rig.signal(it, Signal::STOP));
+    let output = rig.command(&["token", "revoke", "fired"]).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    QUERIERS.iter().chain(aware).for_each(|it| rig.signal(it, Signal::STOP));
+    restart_from_backup(rig);
+    unaware.iter().for_each(|it| rig.signal(it, Signal::CONT));
+    String::from_utf8(output.stderr).unwrap().contains(NOT_KEPT)
+}
+
+/// Waits until the restore has finished, or needs an admin.
+fn finishes_by_itself(rig: &Rig) -> bool {
+    let mut unfinished = None;
+    eventually("the restore has done what it can", || {
+        let status = rig.client.get("/v1/restore").and_then(|it| it.success()?.json::<Value>());
+        unfinished = status.ok().map(|mut it| it["unfinished"].take());
+        unfinished.as_ref().is_some_and(|it| it.is_null() || it["stage"] == "unconfirmed")
+    });
+    unfinished == Some(Value::Null)
+}
+
+fn backed_up_with_a_token(relays: &[&str]) -> (Rig, String) {
+    let rig = Rig::start(3, relays.len(), 0);
+    let fired = rig.run(&["token", "create", "fired", "--role", "admin"]);
+    ledger(&rig, "backup");
+    pass_all_on(&rig, relays);
+    (rig, fired)
+}
+
+#[test]
+fn a_revocation_warns_if_the_keepers_that_lack_it_could_finish_a_restore() {
+    let (mut rig, _) = backed_up_with_a_token(&["r0", "r1", "r2"]);
+    assert!(revoke_and_restore_from(&mut rig, &["r0", "r1"], &["r2"]), "it passes for safe");
+}
+
+#[test]
+fn a_restore_waits_for_most_of_the_keepers_though_its_backup_has_fewer() {
+    let (mut rig, fired) = backed_up_with_a_token(&["r0"]);
+    rig.add(&["r1".into(), "r2".into()]);
+    pass_all_on(&rig, &["r0", "r1", "r2"]);
+    revoke_and_restore_from(&mut rig, &["r0"], &["r1", "r2"]);
+    assert!(!finishes_by_itself(&rig), "it has finished without the revocation");
+    ["r1", "r2"].iter().for_each(|it| rig.signal(it, Signal::CONT));
+    await_whole(&rig);
+    eventually("the token is refused", || status(&rig, &fired) == 401);
+}
+
+#[test]
+// Known bug (lost data): journal/bugs/r4-change-kept-by-a-minority.md
+#[should_panic(expected = "it has finished without the revocation")]
+fn a_revocation_is_safe_though_the_earlier_keepers_never_heard_of_the_later_ones() {
+    let (mut rig, _) = backed_up_with_a_token(&["r0"]);
+    rig.signal("r0", Signal::STOP);
+    rig.add(&["r1".into(), "r2".into()]);
+    pass_all_on(&rig, &["r1", "r2"]);
+    let mut names = (0..).map(|it| format!("reader{it}"));
+    eventually("a change that the later keepers take does not warn", || {
+        let create = ["token", "create", &names.next().unwrap(), "--role", "reader"];
+        !String::from_utf8(rig.command(&create).output().unwrap().stderr)
+            .unwrap()
+            .contains(NOT_KEPT)
+    });
+    revoke_and_restore_from(&mut rig, &["r0"], &["r1", "r2"]);
+    assert!(!finishes_by_itself(&rig), "it has finished without the revocation");
+}
+
+#[test]
+fn a_keeper_that_could_not_store_a_revocation_finishes_no_restore_without_it() {
+    let (mut rig, _) = backed_up_with_a_token(&["r0"]);
+    // Its keepsake can still be read, and the next cannot be written.
+    let blocker = rig.path("r0/data/keepsake.json.partial");
+    eventually("no keepsake is being written", || std::fs::create_dir(&blocker).is_ok());
+    rig.run(&["token", "revoke", "fired"]);
+    restart_from_backup(&mut rig);
+    assert!(!finishes_by_itself(&rig), "it has finished without the revocation");
 }
