@@ -26,12 +26,12 @@ const FACTS: [(Release, &str); 3] = [
         V0_3_0,
         "autostarts connections indicator_scans indicators kernel kernel_modules kernel_revision \
          kernel_upstream listeners local_sockets local_users newer_packages os other_packages packages \
-         ports preloads processes signature_files signatures sockets sudoers",
+         ports preloads processes signature_files sockets sudoers",
     ),
     (
         V0_3_1,
         "booted_at fact_gaps libraries library_scan newer_source_packages osquery seen \
-         source_packages ssh_keys system_packages",
+         signatures source_packages ssh_keys system_packages",
     ),
 ];
 

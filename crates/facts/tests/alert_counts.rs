@@ -266,3 +266,16 @@ fn the_state_of_a_release_that_did_not_count_keeps_its_alerts_and_leaves_no_gap(
         assert_eq!(sensor.says("'sid:9' in signatures && !('sid:2' in signatures)"), Some(true));
     }
 }
+
+#[test]
+fn an_alert_that_suricata_discarded_is_not_denied_within_the_window() {
+    let overflowed = |age_s, discarded: u64| {
+        let detect = json!({"alert": 0, "alert_queue_overflow": discarded});
+        (age_s, "stats", json!({"uptime": 3 * DAY_S - age_s, "detect": detect}))
+    };
+    for (earlier, later, expected) in [(0, 0, NO), (0, 40, FAILS), (40, 41, FAILS), (40, 40, NO)] {
+        let lines = [overflowed(2 * DAY_S, earlier), overflowed(300, later), overflowed(4, later)];
+        let sensor = Sensor::with(&lines);
+        assert_eq!([sensor.of_another_alert(), sensor.of_another_alert()], [expected; 2]);
+    }
+}

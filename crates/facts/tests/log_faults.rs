@@ -352,6 +352,46 @@ fn an_older_snapshot_that_is_read_later_denies_nothing_that_the_newer_has() {
     }
 }
 
+#[test]
+fn a_snapshot_denies_nothing_while_its_log_ends_in_part_of_a_line() {
+    for rotation in [":", "mv $l $l.1"] {
+        let logs = Logs::new();
+        logs.snapshot("q", 900, 0, json!([]));
+        logs.run(rotation);
+        logs.append("results.log", r#"{"snapshot":[{"v":"a"}],"action":"snapshot","na"#);
+        assert_eq!(logs.says(&has_row("q", "a")), None, "{rotation}");
+        logs.append("results.log", &format!("me\":\"q\",\"unixTime\":{}}}\n", logs.1.as_second()));
+        assert_eq!(["a", "b"].map(|it| logs.says(&has_row("q", it))), [Some(true), Some(false)]);
+    }
+}
+
+#[test]
+fn a_snapshot_from_before_a_missing_rotated_file_denies_nothing() {
+    for (number, expected) in [(1, Some(false)), (2, None)] {
+        let logs = Logs::new();
+        logs.snapshot("q", 900, 0, json!([]));
+        logs.run(&format!("mv $l $l.{number}"));
+        logs.snapshot("later", 5, 0, json!([]));
+        assert_eq!(["q", "later"].map(|it| logs.says(&has_row(it, "a"))), [expected, Some(false)]);
+    }
+}
+
+#[test]
+fn a_file_that_osquery_did_not_hash_denies_no_hash() {
+    let question = format!("osquery.q.exists(row, row.sha256 == '{}')", "ab".repeat(32));
+    for (row, expected) in [
+        (json!({"path": "/opt/large", "sha256": ""}), None),
+        (json!({"name": "large", "sha256": ""}), None),
+        (json!({"path": "/opt/large", "sha256": "ab".repeat(32)}), Some(true)),
+        (json!({"name": "kthreadd", "path": "", "sha256": ""}), Some(false)),
+        (json!({"path": "/opt", "type": "directory", "sha256": ""}), Some(false)),
+    ] {
+        let logs = Logs::new();
+        logs.snapshot("q", 5, 0, json!([row, {"path": "/bin/sh", "sha256": "cd".repeat(32)}]));
+        assert_eq!(logs.says(&question), expected, "{row}");
+    }
+}
+
 const SHIFT: &str = "for n in 8 7 6 5 4 3 2 1; do for z in '' .gz; do \
     [ ! -e $l.$n$z ] || mv $l.$n$z $l.$((n+1))$z; done; done";
 const HARMLESS: [&str; 5] = [

@@ -149,6 +149,8 @@ impl LogFile {
             }
             if is_closed {
                 finish(&rest, position, each);
+            } else if rest.follows_a_loss || !rest.line.is_empty() {
+                each(Entry::Unfinished);
             }
             position.written = written;
             return Ok(true);

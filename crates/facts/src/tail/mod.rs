@@ -35,6 +35,8 @@ pub enum Entry<'a> {
     Line(&'a [u8]),
     /// Lines may be missing here. They were written before this time, or before the next line.
     Lost(Option<SystemTime>),
+    /// A file ends in part of a line, which may yet be finished. Each reading says so again.
+    Unfinished,
 }
 
 /// The end of the last line that was read in one file.
@@ -172,6 +174,9 @@ impl Tail {
                 Ok(file) if file.is_foreign() => continue,
                 Ok(file) if file.has_a_line(is_left) => file,
                 Ok(file) => {
+                    if file.has_a_line(true) {
+                        each(Entry::Unfinished);
+                    }
                     self.empty
                         .extend((listed.suffix.is_empty() && !is_left).then_some((listed, file)));
                     continue;
@@ -280,9 +285,10 @@ impl Tail {
                 return Ok(false);
             }
             if let Some(until) = listed.lacks_next_until
-                && !(followed.at.is_left || is_first_reading)
+                && !followed.at.is_left
             {
-                each(Entry::Lost(Some(until)));
+                // At first all files are read in order, so the next line tells the time better.
+                each(Entry::Lost((!is_first_reading).then_some(until)));
             }
             (followed.at.writer, followed.at.is_left) = (listed.writer, is_left);
             if listed.is_plain() && !is_left {

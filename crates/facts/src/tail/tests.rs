@@ -13,6 +13,7 @@ fn lines(tail: &mut Tail) -> String {
     let read = tail.read(SystemTime::UNIX_EPOCH, |entry| match entry {
         Entry::Line(line) => lines.extend(line),
         Entry::Lost(_) => lines.extend(b"LOST\n"),
+        Entry::Unfinished => {}
     });
     read.unwrap();
     String::from_utf8(lines).unwrap()

@@ -6,7 +6,7 @@
 mod line;
 mod table;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::ErrorKind;
 use std::ops::RangeInclusive;
@@ -15,7 +15,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
-use serde_json::Map;
+use serde_json::{Map, Value};
 
 use self::line::Line;
 use self::table::{LOST_LINE, STALE, Table};
@@ -27,11 +27,16 @@ use crate::{Facts, OsqueryConfig};
 const MAX_QUERIES: usize = 512;
 const OTHER_QUERIES: &str = "osquery's log cannot show that a query is not scheduled; \
     check the query's name, and that it is a snapshot query which has run";
+const UNFINISHED: &str = "osquery's log ends in part of a line; is its disk full?";
+/// A column that ends in one of these holds a hash.
+const HASHES: [&str; 3] = ["md5", "sha1", "sha256"];
 
 pub struct Osquery {
     logs: Vec<Tail>,
     max_age_s: i64,
     tables: Tables,
+    /// The logs that end in part of a line, which may be a newer snapshot of any of their queries.
+    unfinished: BTreeSet<usize>,
     /// The last result, until a line is read or grows too old.
     last: Option<Facts>,
 }
@@ -44,7 +49,8 @@ impl Osquery {
         // Earlier releases kept there the rows that they had rebuilt from changes.
         _ = data_dir.map(|it| fs::remove_file(it.join("osquery.json")));
         let logs = config.logs.iter().map(|it| Tail::new(it, None)).collect();
-        Self { logs, max_age_s: config.max_age_s.into(), tables: Tables::default(), last: None }
+        let (tables, unfinished) = Default::default();
+        Self { logs, max_age_s: config.max_age_s.into(), tables, unfinished, last: None }
     }
 }
 
@@ -55,6 +61,7 @@ impl Reader for Osquery {
             now_s - self.max_age_s..=now_s + CLOCK_SLACK_S
         };
         let since = UNIX_EPOCH + Duration::from_secs((*fresh_s().start()).try_into().unwrap_or(0));
+        let mut unfinished = BTreeSet::new();
         for (number, log) in self.logs.iter_mut().enumerate() {
             let read = log.read(since, |entry| {
                 match entry {
@@ -64,6 +71,10 @@ impl Reader for Osquery {
                         Err(_) => self.tables.lose_line(number),
                     },
                     Entry::Lost(_) => self.tables.lose_line(number),
+                    Entry::Unfinished => {
+                        unfinished.insert(number);
+                        return;
+                    }
                 }
                 self.last = None;
             });
@@ -71,6 +82,9 @@ impl Reader for Osquery {
             if read.as_ref().err().is_none_or(|error| error.kind() != ErrorKind::NotFound) {
                 read.with_context(cannot_read(log.path()))?;
             }
+        }
+        if unfinished != self.unfinished {
+            (self.unfinished, self.last) = (unfinished, None);
         }
         let fresh_s = fresh_s();
         for table in self.tables.0.values_mut() {
@@ -83,7 +97,7 @@ impl Reader for Osquery {
             "it has logged no results in {} s",
             self.max_age_s
         );
-        Ok(self.last.get_or_insert_with(|| self.tables.facts()).clone())
+        Ok(self.last.get_or_insert_with(|| self.tables.facts(&self.unfinished)).clone())
     }
 }
 
@@ -112,12 +126,25 @@ impl Tables {
         }
     }
 
-    fn facts(&self) -> Facts {
+    fn facts(&self, unfinished: &BTreeSet<usize>) -> Facts {
         let (mut tables, mut incomplete) = (Map::new(), vec![("osquery".into(), OTHER_QUERIES)]);
         for (name, table) in &self.0 {
-            tables.insert(name.clone(), table.rows().map(complete_row).collect());
-            incomplete.extend(table.gap.map(|why| (format!("osquery.{name}"), why)));
+            let rows = table.rows().map(complete_row).map(without_unread_hashes);
+            tables.insert(name.clone(), rows.collect());
+            let gap = table.gap.or(unfinished.contains(&table.log).then_some(UNFINISHED));
+            incomplete.extend(gap.map(|why| (format!("osquery.{name}"), why)));
         }
         facts([("osquery", tables.into())]).into_iter().chain(gaps(incomplete)).collect()
     }
+}
+
+/// osquery logs an empty hash for a file that it did not read, as for one over `--read_max`. That
+/// stays only in a row with nothing to hash, such as a kernel thread's or a folder's.
+fn without_unread_hashes(mut row: Value) -> Value {
+    const NO_FILES: [&str; 5] = ["directory", "block", "character", "fifo", "socket"];
+    let has_no_file = row["path"] == "" || NO_FILES.iter().any(|it| row["type"] == *it);
+    if let Some(columns) = row.as_object_mut().filter(|_| !has_no_file) {
+        columns.retain(|name, cell| *cell != "" || !HASHES.iter().any(|it| name.ends_with(it)));
+    }
+    row
 }

@@ -19,6 +19,9 @@ const SETTLED_S: i64 = 60;
 pub struct Counter {
     pub uptime_s: i32,
     pub alerts: u64,
+    /// Those that were raised beyond `packet-alert-max`. They are neither logged nor in `alerts`.
+    #[serde(default)]
+    pub discarded: u64,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -132,6 +135,9 @@ impl Run {
         let calm_s = run.last_alert_s.map_or(i64::MAX, |it| time_s - it);
         if run.read < counter.alerts || run.read > counter.alerts && calm_s > SETTLED_S {
             (run.read, miscounted) = (counter.alerts, miscounted.max(Some(time)));
+        }
+        if counter.discarded > same.map_or(0, |it| it.counter.discarded) {
+            miscounted = miscounted.max(Some(time));
         }
         if run.read == counter.alerts && (calm_s >= LAG_S || same.is_none()) {
             run.whole_until_s = time_s;

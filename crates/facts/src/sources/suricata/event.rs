@@ -42,14 +42,8 @@ struct Statistics {
 #[serde(default)]
 struct Counters {
     uptime: i32,
-    detect: Option<Detect>,
+    detect: Option<Value>,
     threads: BTreeMap<String, Value>,
-}
-
-#[derive(Deserialize)]
-struct Detect {
-    #[serde(default)]
-    alert: u64,
 }
 
 /// Suricata's `prefix` setting puts text such as `@cee: ` first.
@@ -60,9 +54,14 @@ fn json_in(line: &str) -> &str {
 pub fn counter_in(line: &str) -> Option<(Timestamp, Counter)> {
     let json = line.contains("\"stats\"").then(|| json_in(line))?;
     let Statistics { timestamp, stats } = serde_json::from_str(json).ok()?;
-    let by_thread = stats.threads.values().filter_map(|it| it["detect"]["alert"].as_u64());
-    let alerts = stats.detect.map_or_else(|| by_thread.fold(0, u64::saturating_add), |it| it.alert);
-    Some((timestamp, Counter { uptime_s: stats.uptime, alerts }))
+    let by_thread = || stats.threads.values().map(|it| &it["detect"]).collect();
+    let parts = stats.detect.as_ref().map_or_else(by_thread, |total| vec![total]);
+    let sum = |name: &str| {
+        let mut each = parts.iter().filter_map(|it| it.get(name));
+        each.try_fold(0_u64, |sum, it| Some(sum.saturating_add(it.as_u64()?)))
+    };
+    let (alerts, discarded) = (sum("alert")?, sum("alert_queue_overflow")?);
+    Some((timestamp, Counter { uptime_s: stats.uptime, alerts, discarded }))
 }
 
 /// Fails with the time of an alert that cannot be read, or with the present if that is lost too.

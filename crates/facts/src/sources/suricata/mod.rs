@@ -32,7 +32,7 @@ const TOO_MANY: &str = "Suricata has raised over 10,000 signatures; shorten `win
 const UNREADABLE: &str = "one of Suricata's alerts is malformed or over 1 MiB";
 const UNREAD: &str = "part of Suricata's log is damaged, or was rotated away unread; keep its rotated files beside it";
 const MISCOUNTED: &str = "the alerts in Suricata's log do not add up to `detect.alert` in its \
-    `stats` lines, so some may be lost";
+    `stats` lines, so some may be lost; if `detect.alert_queue_overflow` has grown, raise `packet-alert-max`";
 const UNCOUNTED: &str = "no recent `stats` line vouches for Suricata's log: add `stats` to the \
     same eve-log's types, or give the rules that alert without a pause a threshold";
 
@@ -200,6 +200,8 @@ impl Alerts {
                 has_grown = true;
                 self.take(&String::from_utf8_lossy(line), now);
             }
+            // Suricata writes in blocks. Its own count shows whether an alert stays unfinished.
+            Entry::Unfinished => {}
             Entry::Lost(None) => self.is_in_gap = true,
             Entry::Lost(Some(until)) => {
                 self.last_unread = self.last_unread.max(until.try_into().unwrap_or(now));
