@@ -251,6 +251,12 @@ impl<'a, S: Scope<'a>> Evaluation<'a, S> {
                     false if pattern.may_match_more_than(texts::cut(name)) => Err(texts::CUT_NAME),
                     is_match => Ok(Value::Bool(is_match)),
                 },
+                Value::Marked(name, Mark::MaybeCutName) => match pattern.is_match(name, meter)? {
+                    false if pattern.runs_on_from(name, texts::LEAST_OVERLAP - 1) => {
+                        Err(texts::CUT_NAME)
+                    }
+                    is_match => Ok(Value::Bool(is_match)),
+                },
                 value if let Some(text) = value.text() => {
                     pattern.is_match(text, meter).map(Value::Bool)
                 }

@@ -67,6 +67,18 @@ impl Pattern {
         !table.is_dead_state(start.iter().fold(first, |state, it| table.next_state(state, *it)))
     }
 
+    /// Whether a match that began before the last `bytes` of `text` could go on past its end.
+    pub fn runs_on_from(&self, text: &[u8], bytes: usize) -> bool {
+        let Engine::Table(table) = &self.engine else { return true };
+        let Ok(first) = table.start_state_forward(&Input::new(text)) else { return true };
+        let after =
+            |text: &[u8], state| text.iter().fold(state, |at, it| table.next_state(at, *it));
+        // No name has a zero, so that stands for a start which is of no use to the pattern.
+        let (end, useless) = (&text[text.len().saturating_sub(bytes)..], after(&[0], first));
+        let state = after(text, first);
+        !table.is_dead_state(state) && state != after(end, useless)
+    }
+
     /// Short matches that between them take each alternative, with `pick`'s choice from each class.
     pub fn samples(&self, pick: fn(&[u8]) -> Option<u8>) -> Vec<Sample> {
         samples(&self.tree, pick)

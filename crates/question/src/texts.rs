@@ -28,7 +28,7 @@ pub const CUT_NAME: Failure<'static> =
     Failure::Incomplete(b"Linux cut a process's name, and the rest of it might match");
 
 /// A search that shares fewer bytes with the end of a name says nothing of whether that was cut.
-const LEAST_OVERLAP: usize = 4;
+pub const LEAST_OVERLAP: usize = 4;
 
 const DOMAIN_OR_FILE: Failure<'static> = Failure::Incomplete(
     b"two texts differ only in spelling, and may be domains or files; use `.lowerAscii()` or `string(...)`",

@@ -723,8 +723,6 @@ fn a_column_compares_alike_whether_osquery_logs_it_as_text_or_as_a_number() {
 }
 
 #[test]
-// Known bug (wrong answer): journal/bugs/r4-pattern-against-a-cut-name.md
-#[should_panic(expected = "denied the part that was cut")]
 fn a_pattern_does_not_deny_a_cut_name_in_a_row_with_no_column_of_a_process() {
     let test = "row.name.matches('^kinsing-watchdog$')";
     assert_eq!(of_row(test, json!({"name": "kinsing-watchdo", "pid": "7"})), FAILS);
@@ -733,4 +731,17 @@ fn a_pattern_does_not_deny_a_cut_name_in_a_row_with_no_column_of_a_process() {
         NO,
         "denied the part that was cut"
     );
+    for (pattern, expected) in [
+        ("watchdog", FAILS),
+        ("(?i)^KINSING-.*g$", FAILS),
+        ("^[a-z-]{16}$", FAILS),
+        ("watchdo", YES),
+        ("^xmrig$", NO),
+        ("^kinsing$", NO),
+        ("xmrig|dog", NO),
+        ("^.*miner$", NO),
+    ] {
+        let test = format!("row.name.matches('{pattern}')");
+        assert_eq!(of_row(&test, json!({"name": "kinsing-watchdo"})), expected, "{pattern}");
+    }
 }
