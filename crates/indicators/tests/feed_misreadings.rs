@@ -182,6 +182,26 @@ fn a_reports_link_that_is_neither_labelled_nor_defanged_is_asked_about() {
 }
 
 #[test]
+fn the_language_of_some_malware_does_not_make_its_domain_a_package() {
+    for (row, expected) in [
+        ("Go C2,evil-c2.com", "evil-c2.com"),
+        ("npm C2,evil-c2.com", "evil-c2.com"),
+        ("Java dropper,evil-c2.com", "evil-c2.com"),
+        ("Golang implant,evil-c2[.]com", "evil-c2.com"),
+        ("Python stealer,198.51.100.7:443", "198.51.100.7"),
+        ("Node.js loader,https://evil-c2.com/a.js", "evil-c2.com"),
+        ("Go module,example.org", "Go example.org"),
+        ("npm malware,socket.io@1.0.0", "npm socket.io =1.0.0"),
+        ("npm package,socket.io", "npm socket.io"),
+        ("Node.js,socket.io", "npm socket.io"),
+    ] {
+        assert_eq!(entries(&read(&format!("type,value\n{row}"), None, None)), expected, "{row}");
+    }
+    let either = read("type,value\nnpm malware,socket.io", None, None);
+    assert!(either.lacks_part && either.left_out == ["line 2"], "{either:?}");
+}
+
+#[test]
 fn the_name_of_an_image_or_a_package_does_not_list_its_registry_or_its_maker() {
     let table = "artifact_type,name,versions\ndomain,evil-c2.com,\ndocker image,images.example.org/a/b,0.1\n\
                  npm package,@example.org/lint,1.8\nGo module,example.org/a/b,1";

@@ -41,7 +41,7 @@ static ANY_PACKAGE: LazyLock<Regex> = LazyLock::new(|| {
     regex(r"(?i)(?:^|[ _-])(?:package|library|dependency|purl)s?(?:[ _-](?:name|version))?$")
 });
 static OTHER_TYPE: LazyLock<Regex> = LazyLock::new(|| {
-    regex(r"(?i)hash|md5|sha-?[0-9]|domain|host|fqdn|\bur[li]|\bip|file|path|mail")
+    regex(r"(?i)hash|md5|sha-?[0-9]|domain|host|fqdn|\bur[li]|\bip|file|path|mail|\bc[2&]")
 });
 static BEFORE_AN_ECOSYSTEM: LazyLock<Regex> =
     LazyLock::new(|| regex(r"(?i)^(?:(?:malicious|compromised|package|library)(?:$|[ _-]))*"));
@@ -97,6 +97,21 @@ impl Line {
         let has_other_type = || known.is_none() && types.iter().any(|it| OTHER_TYPE.is_match(it));
         if is_of_indicators && is_another() || has_other_type() {
             return Ok(Self { is_no_package: true, ..Self::new(&names.join(" "), "") });
+        }
+        // In `Java dropper`, the language may be only what some malware is written in.
+        if is_of_indicators
+            && !types.iter().any(is_of_a_package)
+            && let Some(kind) = known.filter(|it| origins::is_loosely_named_by(it))
+            && let Some(name) = names.iter().find(|it| is_a_place(it))
+        {
+            let could_be = |it: &(Origin, _)| [NPM, PYPI].contains(&it.0) && it.0.could_name(name);
+            ensure!(
+                ListKind::Addresses.usual(name).is_ok()
+                    || !origins::named(kind).iter().any(could_be),
+                "{:?} may be a package or a domain: give it a type such as `npm package` or `domain`",
+                start_of(name)
+            );
+            return Ok(Self { is_no_package: true, ..Self::new(name, "") });
         }
         let is_overlong = cells.iter().skip(columns.len()).any(|it| !it.is_empty());
         ensure!(!is_overlong || last == Column::Versions, "it has more cells than the heading");
@@ -303,7 +318,18 @@ impl Line {
 }
 
 const NPM: Origin = Origin::Library(Ecosystem::Npm);
+const PYPI: Origin = Origin::Library(Ecosystem::PyPI);
 const MAVEN: Origin = Origin::Library(Ecosystem::Maven);
+
+/// Whether it is a URL, or an address or a domain with any port.
+fn is_a_place(text: &str) -> bool {
+    let host =
+        text.rsplit_once(':').filter(|it| it.1.parse::<u16>().is_ok()).map_or(text, |it| it.0);
+    let is_listed = |kind: &ListKind| kind.usual(text).is_ok() || kind.usual(host).is_ok();
+    text.contains("://")
+        || !text.contains(['/', '@'])
+            && [ListKind::Addresses, ListKind::Domains].iter().any(is_listed)
+}
 
 /// As `name:1.0-beta` is, which has the form of a group and an artifact.
 fn is_with_a_version(name: &str) -> bool {

@@ -97,6 +97,18 @@ pub fn is_named_by(word: &str) -> bool {
     OTHERS.contains(&word) || LIBRARIES.iter().any(|it| it.1.contains(&word))
 }
 
+/// Whether it starts with an ecosystem's name, and goes on with a word that is not about packages.
+pub fn is_loosely_named_by(written: &str) -> bool {
+    const PLAIN: [&str; 7] =
+        ["org", "module", "artifact", "central", "project", "registry", "wheel"];
+    let written = written.to_lowercase();
+    let mut words = written.split(|it: char| !it.is_alphabetic()).filter(|it| !it.is_empty());
+    words.next().is_some_and(is_named_by)
+        && words.any(|it| {
+            !is_named_by(it) && !PLAIN.contains(&it.strip_suffix('s').unwrap_or(it)) && it != "js"
+        })
+}
+
 /// In which order a table's versions are taken to be, to tell which of two is the lower.
 pub fn scheme_of(origin: &Origin) -> Scheme {
     match origin {
