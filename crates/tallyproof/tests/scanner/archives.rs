@@ -129,13 +129,58 @@ fn a_renamed_jar_that_has_its_name_nowhere_in_it_is_not_denied() {
 }
 
 #[test]
-// Known bug (wrong answer): journal/bugs/r4-library-in-a-disk-image.md
-#[should_panic(expected = "denied what is in an image")]
 fn a_library_in_the_image_of_a_disk_is_not_denied() {
     let host = Host::new("");
     // An ISO image has its mark after 32 KiB, and its files whole.
     let image = [&[0; 32 << 10][..], b"\x01CD001\x01", &[0; 4089], &log4j(), &[0; 300 << 10]];
     host.plant("tools.iso", image.concat());
+    let verdict = verdict(&host, "libraries.exists(l, l.name == 'log4j-core')");
+    assert_ne!(verdict, Some(false), "denied what is in an image");
+}
+
+#[test]
+fn an_iso_image_is_a_gap_only_in_the_ecosystems_that_it_hints_at() {
+    let image = |file: &[u8]| [&[0; 32 << 10][..], b"\x01CD001\x01", &[0; 4089], file].concat();
+    let host = Host::new("");
+    host.plant("seed.iso", image(b"#cloud-config"));
+    assert_eq!(places(&host).1, "");
+    host.plant("all.zip", zip(&[("tools.iso", &image(&log4j()))]));
+    assert_eq!(verdict(&host, "libraries.exists(l, l.name == 'log4j-core')"), None);
+    assert_eq!(verdict(&host, "libraries.exists(l, l.ecosystem == 'PyPI')"), Some(false));
+}
+
+#[test]
+fn a_library_is_found_in_a_7z_archive_that_unpacks_itself() {
+    let archive = samples("open").into_iter().find(|it| it.0 == "a.7z").unwrap().1;
+    let (host, program) = (Host::new(""), [&b"MZ"[..], &archive[..6], &[0; 200_000]].concat());
+    host.plant("7z.exe", &program);
+    host.plant("setup.exe", [program, archive].concat());
+    let (places, gap) = places(&host);
+    assert!(places.len() == 1 && places[0].starts_with("setup.exe!/"), "{places:?}");
+    assert_eq!(gap, "");
+}
+
+#[test]
+fn a_library_in_a_later_piece_of_a_split_archive_is_not_denied() {
+    for (flags, name) in
+        [("", "b.tar.aa"), ("-z", "b.tgz.part-aa"), ("-z", "xaa"), ("", "b.tar.00")]
+    {
+        let host = Host::new("");
+        host.plant("a.jar", log4j());
+        let (prefix, count) = name.split_at(name.len() - 2);
+        let digits = if count == "00" { "-d" } else { "" };
+        let pack = format!("tar -c {flags} filler a.jar | split {digits} -b 20000 - {prefix}");
+        in_shell(&host, &format!("seq 30000 >filler; {pack}; rm filler a.jar"));
+        assert_eq!(verdict(&host, "libraries.exists(l, l.name == 'log4j-core')"), None, "{name}");
+    }
+}
+
+#[test]
+// Known bug (wrong answer): journal/bugs/r4-library-in-a-disk-image.md
+#[should_panic(expected = "denied what is in an image")]
+fn a_library_in_a_squashfs_image_is_not_denied() {
+    let host = Host::new("");
+    host.plant("tools.snap", [&b"hsqs"[..], &[0; 92], &log4j(), &[0; 300 << 10]].concat());
     let verdict = verdict(&host, "libraries.exists(l, l.name == 'log4j-core')");
     assert_ne!(verdict, Some(false), "denied what is in an image");
 }

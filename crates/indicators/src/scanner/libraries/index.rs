@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use super::{Contents, replace};
 
 /// Part of the checksum. Change it whenever the scanner learns to find more in a file.
-const FORMAT: &str = "tallyproof library index 4";
+const FORMAT: &str = "tallyproof library index 5";
 
 /// What a file takes at the most, as the index is saved, with room to spare for archives.
 const MEMORY_PER_FILE: u64 = 200;

@@ -94,6 +94,9 @@ const PLAIN: [&str; 72] = [
 /// RAR, lzop, ZPAQ, lrzip, xar, and rpm's cpio for large files.
 const CLOSED: [&[u8]; 6] =
     [b"Rar!\x1a\x07", b"\x89LZO\0", b"7kSt\xa0\x31", b"LRZI\0", b"xar!\0", b"07070X"];
+pub const SEVEN_ZIP: &[u8] = b"7z\xbc\xaf\x27\x1c";
+/// Where an image in ISO 9660 or UDF has one of these marks.
+pub const ISO_MARKS: (u64, [&[u8]; 2]) = (0x8001, [b"CD001\x01", b"BEA01\x01"]);
 const PACKED: [&str; 9] = ["gz", "bz2", "xz", "lzma", "lz", "zst", "lz4", "lzo", "z"];
 
 /// Bytes, in lower case, and the ecosystems that they hint at.
@@ -114,6 +117,14 @@ pub const IN_AN_ARCHIVE: &Signs = &[
     (b".tar", &Ecosystem::ALL),
     (b".tgz", &Ecosystem::ALL),
     (b"\xff go buildinf:", &[Go]),
+];
+/// An ISO image keeps names and files unpacked, but what it holds may be packed.
+pub const IN_AN_IMAGE: &Signs = &[
+    (b".deb", &Ecosystem::ALL),
+    (b".rpm", &Ecosystem::ALL),
+    (b".wim", &Ecosystem::ALL),
+    (b"hsqs", &Ecosystem::ALL),
+    (SEVEN_ZIP, &Ecosystem::ALL),
 ];
 pub const IN_A_PROGRAM: &Signs = &[
     (b"\xff go buildinf:", &[Go]),
@@ -172,7 +183,7 @@ impl Kind {
                 Self::Packed(Packing::Zstd)
             }
             [4, 0x22, 0x4d, 0x18, ..] | [2, 0x21, 0x4c, 0x18, ..] => Self::Packed(Packing::Lz4),
-            _ if has(0, b"7z\xbc\xaf\x27\x1c") => Self::SevenZip,
+            _ if has(0, SEVEN_ZIP) => Self::SevenZip,
             [b'0', b'7', b'0', b'7', b'0', b'1' | b'2' | b'7', ..] | [0xc7, 0x71, ..] => Self::Cpio,
             // One that starts with an index of symbols is a static library.
             _ if has(0, b"!<arch>\n") && !has(8, b"/ ") && !has(8, b"__.SYMDEF") => Self::Ar,
@@ -211,6 +222,17 @@ pub fn ecosystem_of(name: &str) -> Option<Ecosystem> {
 
 pub fn is_named_as_an_archive(name: &str) -> bool {
     ecosystem_of(name).is_some() || ends_in(name, &SHARED) || unpacked(name).ends_with(".tar")
+}
+
+pub fn is_named_as_an_image(name: &str) -> bool {
+    ends_in(name, &["iso"])
+}
+
+/// As `split`, 7-Zip and `zip -s` name the first of several. Nothing marks the others.
+pub fn is_named_as_a_first_piece(name: &str) -> bool {
+    let last = name.rsplit(['.', '-', '_']).next().unwrap_or(name);
+    let count = ["part", "x", "z"].iter().find_map(|it| last.strip_prefix(it)).unwrap_or(last);
+    count.ends_with("aa") || ["00", "01", "000", "001", "0000", "0001"].contains(&count)
 }
 
 /// What a packed file's contents are called.

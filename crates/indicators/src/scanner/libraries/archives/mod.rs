@@ -80,6 +80,11 @@ fn start_of(bytes: impl Read) -> io::Result<Vec<u8>> {
     bytes.take(START_BYTES).read_to_end(&mut start).map(|_| start)
 }
 
+fn is_an_iso_image(file: &dyn ReaderAt, length: u64) -> io::Result<bool> {
+    let ((at, marks), mut mark) = (kinds::ISO_MARKS, [0; 6]);
+    Ok(length > at && file.read_at(&mut mark, at).map(|_| marks.contains(&&mark[..]))?)
+}
+
 impl<'a> Opener<'a> {
     pub fn new(memory: u64, may_go_on: &'a dyn Fn() -> bool) -> Self {
         Self { memory, windows: memory, may_go_on, contents: Contents::default() }
@@ -121,7 +126,16 @@ impl<'a> Opener<'a> {
     fn note_damage(&mut self, rest: impl Read, place: Place) -> Result<(), Stop> {
         let mut shown = kinds::shown_in(rest, kinds::IN_AN_ARCHIVE)?;
         shown.extend(kinds::ecosystem_of(place.name));
+        if kinds::is_named_as_a_first_piece(place.name) {
+            shown.extend(Ecosystem::ALL);
+        }
         self.note(Err(Stop::Gap(Unread::Damaged)), place.path, shown)
+    }
+
+    /// Its file system is not read, so it is a gap in what its bytes hint at.
+    fn note_image(&mut self, bytes: impl Read, place: Place) -> Result<(), Stop> {
+        let shown = kinds::shown_in(bytes, &[kinds::IN_AN_ARCHIVE, kinds::IN_AN_IMAGE].concat())?;
+        self.note(Err(Stop::Gap(Unread::Sealed)), place.path, shown)
     }
 
     fn file(&mut self, file: &dyn ReaderAt, place: Place, may_launch: bool) -> Result<(), Stop> {
@@ -138,7 +152,14 @@ impl<'a> Opener<'a> {
             let read = self.after_a_script(&mut in_order(), place);
             self.note(read, place.path, Ecosystem::ALL)?;
         }
+        if kind == Some(Kind::Program) {
+            let read = self.after_an_extractor(file, place);
+            self.note(read, place.path, Ecosystem::ALL)?;
+        }
         let read = match kind {
+            None | Some(Kind::Program) if is_an_iso_image(file, place.length)? => {
+                self.note_image(in_order(), place)
+            }
             Some(Kind::Tar) => self.tar(&start, &mut in_order(), place),
             Some(Kind::Cpio | Kind::Ar | Kind::Rpm | Kind::Packed(_) | Kind::Closed) => {
                 self.nested(&start, &mut in_order(), place)
@@ -208,6 +229,7 @@ impl<'a> Opener<'a> {
         let is_an_archive = kinds::is_named_as_an_archive(place.name)
             || !matches!(kind, None | Some(Kind::Program | Kind::Script));
         match kind {
+            None if kinds::is_named_as_an_image(place.name) => self.note_image(whole, place),
             None if !is_an_archive => Ok(()),
             Some(Kind::Closed) if kinds::is_named_as_plain(kinds::unpacked(place.name)) => Ok(()),
             Some(Kind::Closed) => Err(Stop::Gap(Unread::Sealed)),
@@ -240,6 +262,7 @@ impl<'a> Opener<'a> {
     fn rest(&mut self, bytes: &mut dyn Read, place: Place) -> Result<(), Stop> {
         let start = start_of(&mut *bytes)?;
         let place = match Kind::of(&start) {
+            None if kinds::is_named_as_an_image(place.name) => place,
             None => return self.note_damage(&[][..], place),
             Some(Kind::Program | Kind::Script) if kinds::is_named_as_plain(place.name) => {
                 return Ok(());

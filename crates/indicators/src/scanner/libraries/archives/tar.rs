@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 
+use super::super::kinds;
 use super::bytes::Stream;
 use super::{Jar, Opener, Place, START_BYTES, Stop, Unread};
 
@@ -67,7 +68,11 @@ impl Opener<'_> {
             self.member(place, member, &mut jar, || Ok(entry))
         });
         self.finish(jar, place)?;
+        // It ends with no error if it was cut within a member that is passed over.
+        let is_cut = kinds::is_named_as_a_first_piece(place.name)
+            && (end.get() - MAX_HEADER_BYTES).saturating_add(START_BYTES) > place.length;
         match read {
+            Ok(()) if is_cut => self.note_damage(&[][..], place),
             Err(Stop::Gap(Unread::Damaged)) => self.note_damage(bytes, place),
             read => read,
         }
