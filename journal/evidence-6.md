@@ -22,6 +22,8 @@ Only the last was built. The others were judged from the rules of version 5.
 
 A querier can put any match into `too_old`, whatever that host signed. That only widens every group's interval, and the answer warns of it.
 
+An unnamed group's text is not known, so [it may be a list with a gap](bugs/r4-unnamed-list-with-a-gap.md). An answer with over 12,000 different lists has wider intervals for that.
+
 ## What is left
 
-An unnamed group's text is not known, so it may be a list with a gap. Allowing for that would widen every answer with over 12,000 values.
+If no list at all is named, unnamed groups do not allow for each other.

@@ -22,7 +22,8 @@ impl Version {
     /// The earliest that can hold these groups, so that older verifiers refuse no more than they must.
     /// `has_overruled` is whether a host that is [too old](HostValue::too_old) sent a value.
     pub fn for_groups(grouping: &Grouping, has_overruled: bool) -> Self {
-        match has_overruled || grouping.values.iter().any(HostValue::is_open_list) {
+        let has_a_gap = grouping.values.iter().any(HostValue::is_open_list);
+        match has_overruled || has_a_gap || grouping.may_hide_a_gap() {
             true => Self::V6,
             false => Self::V5,
         }

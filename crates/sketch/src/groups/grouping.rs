@@ -67,6 +67,11 @@ impl Grouping {
         self.values.len() + self.unnamed as usize
     }
 
+    /// Whether a value that was not fetched may be a list with a gap, going by those that were.
+    pub fn may_hide_a_gap(&self) -> bool {
+        self.unnamed > 0 && self.values.iter().any(HostValue::is_list)
+    }
+
     /// By group.
     pub fn counts(&self) -> Vec<u64> {
         let mut counts = vec![0; self.groups()];

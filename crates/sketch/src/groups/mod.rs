@@ -120,9 +120,11 @@ impl Breakdown {
         let counts = grouping.counts();
         let too_old =
             grouping.values.binary_search(&HostValue::too_old()).map_or(0, |at| counts[at]);
+        let doubts_unnamed = allows_for_gaps && grouping.may_hide_a_gap();
         let unknown_in = |at: usize| match grouping.values.get(at) {
             Some(it) if it.is_open_list() && !allows_for_gaps => 0,
             Some(it) if !it.is_known() => counts[at],
+            None if doubts_unnamed => counts[at],
             _ => 0,
         };
         let unknown: u64 = (0..counts.len()).map(unknown_in).sum();
@@ -224,6 +226,7 @@ impl Breakdown {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::evidence::Version;
 
     #[test]
     fn a_list_with_a_gap_may_be_that_of_another_group() {
@@ -239,12 +242,15 @@ mod tests {
     }
 
     #[test]
-    // Known bug (wrong answer): journal/evidence-6.md
-    #[should_panic(expected = "it is ruled out")]
     fn an_unnamed_value_may_be_a_list_with_a_gap() {
         let values = vec![HostValue::from_json(r#"["a","b"]"#).unwrap()];
         let grouping = Grouping { values, unnamed: 1, of_matches: vec![0, 0, 1] };
         let groups = Breakdown::of_grouping(&grouping, 0, true).groups;
         assert_eq!(groups[0].interval, [2, 3], "it is ruled out");
+        assert_eq!(Version::for_groups(&grouping, false), Version::V6);
+
+        let grouping = Grouping { values: vec![HostValue::string("[a]")], ..grouping };
+        assert_eq!(Breakdown::of_grouping(&grouping, 0, true).groups[0].interval, [2, 2]);
+        assert_eq!(Version::for_groups(&grouping, false), Version::V5);
     }
 }

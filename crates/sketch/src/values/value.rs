@@ -130,6 +130,11 @@ impl HostValue {
         self.kind == Kind::OpenList
     }
 
+    /// With or without a gap.
+    pub fn is_list(&self) -> bool {
+        self.kind != Kind::String && self.text.starts_with('[')
+    }
+
     fn of(canonical: &Literal) -> Self {
         match canonical {
             Literal::Single(Value::String(text)) => Self::string(text),
