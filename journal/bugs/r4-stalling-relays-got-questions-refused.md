@@ -12,7 +12,7 @@
 
 **What was tried.** Probes first asked for receipts, which broke the direct path's bound. Counting them within it would let them crowd out the hosts that a narrow question needs. They now ask for a witness, which counts for nothing by itself. Only a sweep of long questions asks for receipts, since a host may have only its brief.
 
-**Cost.** Up to 80 small requests in a sweep that lacks a tenth. Honest relays that are too slow for 64 open queries, while the hosts are not, now give `suspect` answers and not refusals.
+**Cost.** Up to 80 small requests in a sweep that lacks a tenth. Honest relays that are too slow for 64 open queries, while the hosts are not, now give `suspect` answers and not refusals. In the simulator's `load/tenfold`, replies that were neither verified nor refused rose from 0.1% to 0.5% on seed 235651589, and from 2.7% to 3.8% on seed 3932062813. Those are single runs, and were not traced.
 
 **Test.** The `relays_that_...` tests in `crates/protocol/tests/fleet/hiding_under_load.rs`, and `hosts_that_are_behind_a_queue_of_their_own_are_not_taken_for_held_by_relays` for the other side.
 
