@@ -9,7 +9,7 @@ A model compared the tests of `57f6bfec` with those of `fd6e1ac4`, and listed 24
 | 3 | The audit excused an incomplete late record if any relay or link had a fault near a change of the registry. | That excuse is gone. It had hidden [a bug](bugs/r4-late-records-did-not-know-the-time.md). A record that itself names a new registry as its cause still passes, which `fd6e1ac4` did not allow. |
 | 4 | The audit took any host with lasting connections for tunnelled, and excused it from the rows about hiding. | Only a host whose UDP to a querier was cut, and that keeps two connections to each of several queriers, is excused. For spare tunnels, see [below](#spare-tunnels-in-the-audit). |
 | 5 | A sweeper that gets pongs and few replies had only to know that it answers poorly, and the outcome was tried on 480 hosts. | The outcome is tried on 1,200 too. `a_sweeper_whose_link_passes_pongs_and_few_replies_is_outdone` is expected to fail, as it does on most seeds: the role moves after two poor answers, and not at once. |
-| 6 | A third of the top relays could keep a full link from being seen as congested. | `a_few_top_relays_cannot_hide_that_load_has_filled_the_link` is expected to fail. One relay whose pongs pass is enough, and the role then moves with the load. |
+| 6 | A third of the top relays could keep a full link from being seen as congested. | `a_few_top_relays_cannot_hide_that_load_has_filled_the_link` was expected to fail, until [that was mended](bugs/r4-load-moved-the-role.md). |
 | | Hiding matches that had testified was tried at one moment of a takeover, and not three. | It is tried at three. The last shows [a bug that this had hidden](bugs/r4-unsaved-answer-teaches-no-successor.md), and is expected to fail. |
 | 7 | The seeded restores left out one host's rows among those turned away, and past holidays. | Only a row that is new since the disaster is left out. Losing one never passed, since it was taken out of one side only. A cancelled holiday's past is left out only if a quarter of an hour ends during the test, when the product deletes it anyway. |
 | 8 | `DELETE /v1/clones` was exempt from the test that a change is made once. | It has no change ID, and is bounded by `until` instead. `guests_that_lose_power_are_listed_…` now sends it twice, and the repeat must end no run. |

@@ -37,7 +37,7 @@ These attempts failed:
 - Counting only unreplied work against the window, with a floor of a dozen queries, let sweeps overlap that were all spoiled.
 - Late pongs show a link that queues, but relays on an overloaded machine seem to have given them too, and the lead moved for nothing.
 - For a sudden load, sharing the witnesses among relays and repeating only a few stores' changed little: most of the backlog is sent in the first second, before any reply shows it.
-- Agents and relays cannot drop stale requests: they share no clock with the querier, and the relay needs the late replies to measure the queue.
+- Agents and relays cannot drop stale requests: they share no clock with the querier, and the relay needs the late replies to measure the queue. They [now drop some](r4-ended-sweeps-were-served.md) with no clock.
 - Sparing the window once a lone question has been flagged changed almost nothing, since at five questions a second there may never be a lone one.
 - Letting the load off after one light sweep, by the missing hosts alone, lengthened the mean queue of an honest fleet with an outage by half. A bolder form left a slower one 94 s behind, and not 37.
 - Letting it off while sweeps are just as late as a light one was, and lack just as many hosts, ended the refusals in two tests of hiding. It was undone, since an honest machine that is far behind looks the same: see below.
@@ -60,6 +60,6 @@ Relays that can make most of the fleet late can turn `suspect` answers into refu
 - One top relay could fake a full link, or mask one (`a_few_top_relays_can_neither_fake_a_full_link_nor_hide_one`, `a_top_relay_cannot_mask_a_full_link_with_copies_in_the_names_of_the_others`).
 - The rule for steady hiding harmed honest fleets of 1,500 hosts that were 400 or 600 ms late, when a machine with a fifth of them stalled for 10 s and stayed slow. In seven runs of 150 questions it gave 26 to 66 `suspect` answers, against 6 to 42 without it. In two of them, 26 and 29 of the next 30 were `suspect` too, at one a second, against 2 and 3. It also did little where a fifth of 3,000 hosts were missing and the rest 800 ms late. So it was undone (`one_machine_that_stalls_in_a_late_fleet_is_not_taken_for_hiding` fails with it).
 
-**Still open.** At 400,000 agents on one machine, with loss in bursts and a tenth of the relays dead, a few of 200 questions a minute can be refused, as 5 of 97 were in the latest run, and most can be if other programs share the machine. A sudden load far beyond what a fleet can take can leave it over 15 s behind, with nearly all questions refused and the odd one `suspect`.
+**Still open.** At 400,000 agents on one machine, with loss in bursts and a tenth of the relays dead, a few of 200 questions a minute can be refused, as 5 of 97 were in the latest run, and most can be if other programs share the machine. A sudden load far beyond what a fleet can take can leave it over 15 s behind, with nearly all questions refused and the odd one `suspect`. [A later trace](r4-light-sweeps-bury-a-slow-fleet.md) shows why.
 In a fleet of thousands, a leader whose own link queues the replies, and drops few, refuses questions instead of handing over, and lateness with any other cause is taken for overload too.
 Relays that make most stores late and hide hosts can keep nine questions in ten refused, at five a second. The answers that are given are `suspect`.
