@@ -1,6 +1,6 @@
 # Answers miss while many hosts switch off or on
 
-**State:** open for hosts with no direct path. Otherwise it was not reproduced where cores were to spare.
+**State:** open for hosts with no direct path, and [for large stores on thin lines](r4-farewells-overflow-a-thin-line.md)
 
 **Found by** [runs in which 30% of the hosts switched off and on](../farewells.md#measured). Up to 36% of the questions were refused while they switched on, and the guess was that notices of switching on need a datagram too.
 
@@ -16,6 +16,6 @@ The first row's cores were full before anything happened. A notice of switching 
 
 **So no datagram was built.** It would have to carry a run's secrets and network cards, and be judged as a notice is. It would save the queriers about two cores while stores open.
 
-**Not traced.** Six of the eight misses at full size were `suspect` because hosts that probably match had gone silent together. That run did not record their questions. `scripts/a-day` now does.
+**The misses.** Six of the eight misses at full size were `suspect` because hosts that probably match had gone silent together. That run did not record their questions. A later one did, with [all hosts stopping in one instant](r4-farewells-overflow-a-thin-line.md). Most such answers were counts of 0 while some stores were silent. Two were about a store of which 13 hosts in 91 were away, which chance gives about once in a thousand stores.
 
 **Why the rest cannot be fixed.** A host with no direct path gives notice over HTTPS. Until that comes, the querier has the same bytes as from relays that hide it, and a hidden fifth must be `suspect`. `answers_are_verified_while_the_notices_of_hosts_that_stopped_together_come_in` is still expected to fail.

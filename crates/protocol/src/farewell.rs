@@ -17,6 +17,10 @@ use crate::{
 /// A store's hosts may all send at once, on a narrow uplink. At 20% loss, 96% get through at first.
 const COPIES: u8 = 2;
 
+/// The queue of a DSL line holds those copies for about this many hosts. In a larger store each try is one
+/// copy, at a moment of its own within the pause, so that the line is never idle and seldom full.
+const CROWD: u32 = 200;
+
 /// About as long as a querier takes to save one and to say so.
 const RETRY_AFTER: Duration = Duration::from_millis(350);
 
@@ -42,6 +46,8 @@ pub struct Leaver {
     farewell: Farewell,
     queriers: Vec<SocketAddr>,
     tries: u8,
+    began_at: Time,
+    is_in_crowd: bool,
     /// `None` once it has finished.
     wake_at: Option<Time>,
     is_saved: bool,
@@ -56,15 +62,28 @@ impl Leaver {
         queriers: Vec<SocketAddr>,
     ) -> Self {
         let keys = [credentials.keys].into_iter().chain(credentials.newer_keys);
-        Self {
+        let mut leaver = Self {
             agent: credentials.agent,
             keys: keys.map(|it| LinkKey::direct(&it.agent_secret)).collect(),
             farewell,
             tries: 0,
-            wake_at: (!queriers.is_empty()).then_some(now),
+            began_at: now,
+            is_in_crowd: credentials.store_config.seats > CROWD,
+            wake_at: None,
             queriers,
             is_saved: false,
-        }
+        };
+        leaver.wake_at = (!leaver.queriers.is_empty()).then(|| leaver.next_try_at());
+        leaver
+    }
+
+    /// After the last, this is when to give up. The hosts come in another order each time, or a full
+    /// queue would always drop the same ones.
+    fn next_try_at(&self) -> Time {
+        let draw = blake3::hash(&[&self.agent.0.to_be_bytes()[..], &[self.tries]].concat());
+        let share = if self.tries == TRIES { u8::MAX } else { draw.as_bytes()[0] };
+        let own = RETRY_AFTER * u32::from(share) * u32::from(self.is_in_crowd) / 256;
+        self.began_at + RETRY_AFTER * self.tries.into() + own
     }
 
     /// If it has finished without this, the host must give notice over HTTPS.
@@ -88,11 +107,12 @@ impl Node for Leaver {
         let to =
             self.queriers[(self.agent.index() + usize::from(self.tries)) % self.queriers.len()];
         for key in &self.keys {
-            out.write(to, COPIES, |it| {
+            out.write(to, if self.is_in_crowd { 1 } else { COPIES }, |it| {
                 key.write(it, Kind::Farewell, self.agent.0, &self.farewell, &[])
             });
         }
-        (self.tries, self.wake_at) = (self.tries + 1, Some(now + RETRY_AFTER));
+        self.tries += 1;
+        self.wake_at = Some(self.next_try_at());
     }
 
     fn wake_at(&self) -> Option<Time> {

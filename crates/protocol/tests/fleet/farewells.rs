@@ -115,6 +115,32 @@ fn relays_that_hide_a_fifth_as_other_stores_close_are_flagged() {
     });
 }
 
+/// No acknowledgement comes, so every host uses all its tries. The line carries a datagram in 0.52 ms,
+/// and queues for 250 ms.
+#[test]
+fn the_farewells_of_a_store_of_a_thousand_all_get_through_a_dsl_line() {
+    let world = World::new(1, 3, 3, 1);
+    let mut sent = Vec::new();
+    for n in 0..1000 {
+        let mut credentials = world.agents[0].credentials().clone();
+        (credentials.agent, credentials.store_config.seats) = (AgentId(n), 1000);
+        let mut leaver = Leaver::new(Time::default(), &credentials, FAREWELL, vec![address(7)]);
+        while let Some(at) = leaver.wake_at() {
+            let mut out = Outbox::default();
+            leaver.wake(at, &mut out);
+            out.iter().for_each(|it| sent.extend([(at.micros, n)].repeat(it.copies.into())));
+        }
+    }
+    sent.sort_unstable();
+    let mut free_at = 0;
+    sent.retain(|&(at, _)| {
+        let fits = free_at <= at + 250_000;
+        free_at = free_at.max(at) + 520 * u64::from(fits);
+        fits
+    });
+    assert_eq!(BTreeSet::from_iter(sent.iter().map(|it| it.1)).len(), 1000);
+}
+
 #[test]
 fn no_relay_or_neighbour_can_say_farewell_for_a_host() {
     let mut world = World::new(48, 12, 3, 1);
