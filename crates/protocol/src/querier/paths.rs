@@ -225,6 +225,10 @@ impl Paths {
         })
     }
 
+    pub fn is_by_tunnel(&self, agent: AgentId) -> bool {
+        self.of(agent).is_some_and(|it| tunnel_owner(it.contact.address).is_some())
+    }
+
     pub fn down(&self) -> impl Iterator<Item = AgentId> {
         self.down.keys().copied()
     }

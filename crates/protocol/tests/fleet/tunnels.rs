@@ -8,7 +8,7 @@ use tallyproof_registry::AgentId;
 use tallyproof_sketch::Status;
 
 use crate::{
-    direct::{cut_off, fleet, hide, is_direct, open_quickly},
+    direct::{cut_off, fleet, hide, is_direct, open_quickly, says_it_was_down},
     world::{World, assert_exactly, key, ms},
 };
 
@@ -187,6 +187,23 @@ fn a_host_wants_a_spare_tunnel_where_only_its_relays_are_in_reach_and_they_canno
     assert_exactly(&world.ask("n < 20"), 20);
     hide(&mut world, |n| n % 4 == 0);
     assert_eq!(world.ask("n < 20").status, Status::Suspect);
+}
+
+/// A firewall has begun to drop the path with no relay, and only host 0 has yet to open its spare.
+#[test]
+fn a_neighbours_spare_tunnel_does_not_show_that_a_hidden_host_could_have_replied() {
+    let mut world = World::with_stores(300, 6, 8, 3, 8);
+    world.loss = 0.0;
+    (world.tunnelled, world.tunnel_need) = ((1..300).collect(), Need::Spare);
+    open_quickly(&mut world);
+    world.warm_up();
+    world.unplug(|n| n == 0);
+    let answer = world.ask("n == 0");
+    assert!(says_it_was_down(&answer), "{answer:?}");
+
+    world.heal();
+    world.unplug(|n| n == 1);
+    assert!(!says_it_was_down(&world.ask("n == 1")));
 }
 
 #[test]

@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use rand::{Rng, RngExt};
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 use tallyproof_registry::StoreId;
 
 use super::{Flow, Presence, Receipts, TRIES};
@@ -15,8 +15,8 @@ use crate::{Outbox, Time, querier::paths::Paths, tuning::TUNING, wire::SignedSwe
 
 #[derive(Default)]
 pub struct Canaries {
-    /// The stores from which any reply has come.
-    answered: FxHashSet<StoreId>,
+    /// The stores from which any reply has come, each with whether one came by UDP.
+    answered: FxHashMap<StoreId, bool>,
     /// The others that lack a host.
     owed: BTreeMap<StoreId, Owed>,
     has_begun: bool,
@@ -48,7 +48,7 @@ impl Canaries {
             (0..receipts.topology.parts.len()).take_while(|_| is_new).filter(|&it| is_far(it));
         for part in asked.chain(down).chain(far) {
             let store = receipts.topology.parts[part].id.store;
-            if !self.answered.contains(&store) {
+            if !self.answered.contains_key(&store) {
                 self.owed.entry(store).or_insert(Owed {
                     part,
                     is_far: is_far(part),
@@ -106,13 +106,14 @@ impl Canaries {
         self.owed.values_mut().flat_map(|it| &mut it.until).for_each(|it| *it = *it + gap);
     }
 
-    pub fn take_reply(&mut self, store: StoreId) {
-        self.answered.insert(store);
+    pub fn take_reply(&mut self, store: StoreId, is_by_tunnel: bool) {
+        *self.answered.entry(store).or_default() |= !is_by_tunnel;
         self.owed.remove(&store);
     }
 
-    pub fn has_answered(&self, store: StoreId) -> bool {
-        self.answered.contains(&store)
+    /// A reply by a tunnel says nothing of a host that is asked by UDP, which a firewall may be dropping.
+    pub fn has_answered(&self, store: StoreId, for_a_tunnel: bool) -> bool {
+        self.answered.get(&store).is_some_and(|&by_udp| by_udp || for_a_tunnel)
     }
 
     /// Whether running hosts of this store were asked, and none answered.

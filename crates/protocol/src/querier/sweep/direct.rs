@@ -584,7 +584,8 @@ impl OpenSweep {
     ) -> Option<()> {
         let topology = Arc::clone(&self.receipts.topology);
         let Place { part, seat } = topology.place(agent)?;
-        self.direct.canaries.take_reply(topology.parts[part as usize].id.store);
+        let store = topology.parts[part as usize].id.store;
+        self.direct.canaries.take_reply(store, paths.is_by_tunnel(agent));
         if paths.contact(agent).is_none() {
             // It was taken to be down, and so may the rest of its store have been.
             paths.note(agent, true);
@@ -731,13 +732,16 @@ impl OpenSweep {
         let neighbour_knocks = || {
             let heard = |it| topology.agents(it, receipts.seats(it, Presence::Heard));
             let mut heard = topology.parts_beside(part).flat_map(heard);
-            heard.any(|it| paths.open(self.started_at, it, topology).is_some())
+            heard.any(|it| {
+                !paths.is_by_tunnel(it) && paths.open(self.started_at, it, topology).is_some()
+            })
         };
         let ran_at = match receipts.cut_off[part].contains(seat) {
             true => Some(self.started_at),
             false => fleet.ran_at(agent, &self.roll()),
         };
-        let store_is_in_reach = self.direct.canaries.has_answered(topology.parts[part].id.store)
+        let store = topology.parts[part].id.store;
+        let store_is_in_reach = self.direct.canaries.has_answered(store, paths.is_by_tunnel(agent))
             || !paths.knows(agent) && neighbour_knocks();
         store_is_in_reach && paths.shows_it_stopped((self.started_at, ran_at), agent, topology)
     }

@@ -17,7 +17,7 @@ impl OpenSweep {
     pub(in super::super) fn tried_directly(&self, part: usize, then: Time) -> Seats {
         let store = self.flows[part].outlook.store;
         let asked = self.direct.asked.get(part).filter(|it| it.tried_at() <= then);
-        let asked = asked.filter(|_| self.direct.canaries.has_answered(store));
+        let asked = asked.filter(|_| self.direct.canaries.has_answered(store, false));
         asked.map(|it| it.receipts.seats).unwrap_or_default()
             & self.receipts.seats(part, Presence::Unheard)
     }
