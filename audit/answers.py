@@ -77,13 +77,16 @@ class Answer:
     @functools.cached_property
     def heard_by_spares(self) -> set[str]:
         """The hosts that it heard, and whose spare tunnels carried something to its sweeper meanwhile. None, if those
-        that had no other way are more than its evidence says that the path with no relay brought."""
+        that had no other way are more than its evidence says that the path with no relay brought. That figure leaves
+        out a host that holds two tunnels, since no relay owes it."""
         period = self.period
         sweeper = self.registry["queriers"][bytes.fromhex(self.evidence["query"])[16]]["name"]
-        hosts = period.spoke_over_https([sweeper] if period.queriers_were_calm else self.world.queriers)
+        sweepers = [sweeper] if period.queriers_were_calm else self.world.queriers
+        hosts = period.spoke_over_https(sweepers)
         hosts &= self.hosts_in(*HEARD) - period.down.keys()
         owned = self.evidence["coverage"].get("direct_path", {}).get("heard", 0)
-        return hosts if sum(map(period.was_silent, hosts)) <= owned else set()
+        with_two = {host for host, it in self.world.connections.with_two(period.a, period.b) if it in sweepers}
+        return hosts if sum(map(period.was_silent, hosts - with_two)) <= owned else set()
 
     def was_silent(self, host: str) -> bool:
         """A spare tunnel that did not bring its host excuses nothing."""

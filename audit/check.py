@@ -2028,7 +2028,7 @@ def a_blocked_path_is_reported(a: Audit) -> Trials:
             owes_a_word = answer.status == "verified" and hidden_in(answer) & answer.hosts_in("unheard")
             on_https = answer.period.tunnelled & answer.hosts_in(*HEARD) | answer.heard_by_spares
             yield unless(
-                direct.get("heard", 0) <= len(on_https & answer.scope)
+                direct.get("heard", 0) <= len(on_https)
                 and (direct.get("was_down") or not owes_a_word),
                 answer.t,
                 lambda: f"{answer} says {direct or 'nothing'} of a path that was blocked for every host",

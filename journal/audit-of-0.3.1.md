@@ -24,3 +24,16 @@ It had six cores of an AMD EPYC, whose other 26 were building and testing. They 
 | D60 | 1 of 443 | A monitor sent `changed` for three hosts that its answer had not matched, 2 s after that answer and just after a cut ended. [The manual](../docs/monitors.md#late-hosts) says that late matches cause events, and the row knows only the answer. | Probably the checker's fault. The recorder did not read that late record, so the row is left as it is |
 
 A42, A47, D9, D18, D23 and D40 had broken in an earlier run on starved cores, and were kept in this one.
+
+## Scenes that were played again
+
+A second run, on seed 207090452, had the first three fixes above and the late records' reasons. It played 20 acts with `--only` in nine minutes, among them the restore, crash, firewall and copy in their first order. Its cores were 96% busy. Of 83 rows that it tested, 78 were kept.
+
+| Rows | Result |
+|---|---|
+| B2, D12, D22 | Kept, in 2,135 answers. A host was frozen and copied after the restore, and the run went on for over five minutes. |
+| A5, A23, A43 | Kept, in 107, 99 and 132 trials. A5 breaks only if a knock is lost, so one run shows little. |
+| A6 | **A new bug,** in 46 of 508: [a neighbour's spare tunnel vouched for a blocked host](bugs/r4-neighbours-spare-vouched-for-a-blocked-host.md). The full run plays too short a firewall for spares to open. |
+| D4, A6 | The checker blamed 9 and 4 right answers, and [was mended](replaced-tests.md#the-audit-from-57f6bfec-to-80727ef4). |
+| D1, B7 | 18 of 1,104, and 9 of 124, for the causes above. |
+| A21 | 269 of 1,412. In 145 the record names a slow store, while relays hid an eighth or a fifth. In 124 it names a lost route, and **only 35 of those came as the top relays died.** The others were not traced, and no relay had a fault. Pongs that are late on full cores would explain them. |

@@ -722,8 +722,10 @@ The recorder now notes each connection to each querier, with the bytes that the 
 - Its UDP to that querier had been cut, and no cut or firewall stopped its HTTPS throughout.
 - The connection brought bytes between two samples at some time, which a check-in seldom does. And it brought some, opened or closed between the samples around this answer, which are 0.5 s apart.
 - It led to the answer's sweeper, or to any querier while one had a fault.
-- The evidence counts the host as brought by the path with no relay.
+- The evidence counts the host as brought by the path with no relay, unless it held two tunnels to that querier.
 
 So the rule is again that of 0.3.0: an answer may hear no host that had no way to a querier. What is left is that TLS hides whether those bytes were a receipt or a knock, and that a neighbour on the LAN may have collected the receipt, as over UDP.
 
-In [the full run](audit-of-0.3.1.md), no answer needed the excuse. The self-test has three new lies: a spare that carried nothing, one behind a cut of HTTPS, and a firewall that lets through one host more than spoke.
+A run with long firewalls then showed two right answers being blamed, as the rows of `57f6bfec` would have blamed them too. **Both mends excuse more than those rows did, and need a second reader.** A host may keep two tunnels to the sweeper alone, and the evidence does not count such a host. And A6 held `direct_path.heard`, which is of the whole fleet, against only the hosts in the question's scope.
+
+In [the full run](audit-of-0.3.1.md), no answer needed the excuse, and in that second run 41 did. The self-test has three new lies: a spare that carried nothing, one behind a cut of HTTPS, and a firewall that lets through one host more than spoke.
