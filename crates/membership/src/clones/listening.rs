@@ -35,6 +35,8 @@ pub enum Finding {
 #[derive(Default)]
 pub struct Listening {
     newcomers: HashMap<Newcomer, Asked>,
+    /// Those that have called, with when each began to, until a later sweep has been looked at.
+    unswept: HashMap<Newcomer, Instant>,
     /// Grows whenever a newcomer comes or goes.
     pub changes: u64,
     /// When this querier last took another's newcomers. Its sweeps from before then are too old.
@@ -71,7 +73,18 @@ impl Listening {
 
     /// When a newcomer that is still asking began to.
     pub fn first_asked(&mut self, newcomer: Newcomer, now: Instant) -> Instant {
-        self.asked(newcomer, now).first
+        let first = self.asked(newcomer, now).first;
+        self.unswept.entry(newcomer).or_insert(first);
+        first
+    }
+
+    /// These outlast their lapse, since an idle fleet's next sweep may come after it.
+    pub fn unswept(&self) -> Vec<(Newcomer, Instant)> {
+        self.unswept.iter().map(|(it, first)| (*it, *first)).collect()
+    }
+
+    pub fn swept(&mut self, began: Instant) {
+        self.unswept.retain(|_, first| *first >= began);
     }
 
     /// Takes in a run that has found another in its place, and is about to ask for leave again.
@@ -89,6 +102,7 @@ impl Listening {
     ) {
         self.newcomers.retain(|it, asked| !asked.has_lapsed(now) && !has_started(it));
         newcomers.into_iter().for_each(|it| self.displaced(it, now));
+        self.unswept.clear();
         self.took_over = Some(now);
     }
 

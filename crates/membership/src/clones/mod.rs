@@ -22,7 +22,7 @@ use tallyproof_api::clones::{CloneReport, ListedClone, REPORT_EVERY_S, Sign};
 use tallyproof_api::notice::{LISTENING_LAPSES, longest_retry};
 use tallyproof_ledger::{Change, Changed, Ledger, Revision, Scan};
 use tallyproof_overlay::Overlay;
-use tallyproof_protocol::crowd_delay;
+use tallyproof_protocol::{Querier, crowd_delay};
 use tallyproof_registry::{AgentEntry, AgentId, PublicKey, Registry};
 use tallyproof_serving::callers;
 use tallyproof_serving::deadlines::ledger_deadline;
@@ -226,6 +226,7 @@ impl Clones {
 
     /// At the sweeper, forgets the newcomers that have stopped asking and the leases that have run out.
     pub async fn tidy(&self) -> Result<(), Refusal> {
+        self.remember_newcomers().await?;
         self.listening().forget_lapsed(Instant::now());
         self.save_newcomers().await?;
         let (rows, leases) = self.leases();
@@ -241,6 +242,36 @@ impl Clones {
             change.expect(CLONES, key, Some(*revision)).delete(CLONES, key)
         });
         tables::commit(&self.ledger, change, "one has been renewed").await
+    }
+
+    /// Saves as second machines the newcomers whose rival has been heard since they asked. One that is
+    /// stopped before it is told so never reports itself.
+    async fn remember_newcomers(&self) -> Result<(), Refusal> {
+        let mut found = self.listening().unswept();
+        if found.is_empty() {
+            return Ok(());
+        }
+        let Some((began, ())) = self.overlay.own_sweep(|_| ()).await? else { return Ok(()) };
+        found.retain(|it| it.1 < began);
+        let heard = move |querier: &Querier| {
+            found.retain(|it| querier.has_heard_with_leave(it.0.agent) == Some(true));
+            found
+        };
+        let mut found = self.overlay.read(heard).await?;
+        found.retain(|(it, first)| {
+            self.has_a_rival(it) && self.notices.seen(it.agent) < Some(*first)
+        });
+        let (registry, has_lease) = (self.fleet.registry(), self.has_lease());
+        let unreported = found.iter().map(|it| it.0).filter(|it| !has_lease(it));
+        let keys = unreported.filter_map(|it| registry.agent_key(it.agent));
+        let rows = BTreeSet::from_iter(keys.map(|it| seen_row(&it)));
+        if !rows.is_empty() {
+            let change =
+                rows.iter().fold(Change::new(), |all, it| all.put(SECOND_MACHINES, it, ""));
+            tables::commit(&self.ledger, change, "try again").await?;
+        }
+        self.listening().swept(began);
+        Ok(())
     }
 
     /// Callers that wait for their turn here share the next write.

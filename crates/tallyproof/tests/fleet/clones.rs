@@ -471,7 +471,7 @@ fn a_new_leader_doubts_a_host_whose_copy_was_waiting_to_start() {
 }
 
 /// A second agent with the key of `h0`, which is about to ask whether it may start.
-fn newcomer(rig: &Rig) -> Notifier {
+pub fn newcomer(rig: &Rig) -> Notifier {
     let agent = rig.identity("h0/credentials.json").credentials.agent;
     Notifier::new(agent, rig.key("h0/agent.key"))
 }

@@ -3,7 +3,7 @@
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::clones::copy;
+use crate::clones::{copy, newcomer};
 use crate::enrolment::replace_h0;
 use crate::rig::{Rig, eventually};
 
@@ -104,6 +104,17 @@ fn a_closed_hunt_stays_unsure_of_a_host_whose_clone_has_stopped_or_parted() {
     rig.run(&["host", "clones", "--dismiss", "h0"]);
     await_hunt(&rig, "all", json!({ "unsure": 0 }));
     give_new_identity(&rig, "copy");
+    await_hunt(&rig, "all", json!({ "unsure": 1 }));
+}
+
+#[test]
+fn a_closed_hunt_stays_unsure_of_a_host_whose_copy_asked_to_start_only_once() {
+    let rig = Rig::start(3, 1, 2);
+    start_hunt(&rig, "all", INFECTED, false);
+    await_hunt(&rig, "all", json!({ "state": "closed", "unsure": 0 }));
+    let copy = newcomer(&rig);
+    eventually("it is told to wait", || copy.send(&rig.client, 0).is_ok_and(|it| it.status == 202));
+    eventually("answers have no doubt", || rig.ask(INFECTED).1["certain"] == true);
     await_hunt(&rig, "all", json!({ "unsure": 1 }));
 }
 
