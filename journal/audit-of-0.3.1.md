@@ -37,3 +37,7 @@ A second run, on seed 207090452, had the first three fixes above and the late re
 | D4, A6 | The checker blamed 9 and 4 right answers, and [was mended](replaced-tests.md#the-audit-from-57f6bfec-to-80727ef4). |
 | D1, B7 | 18 of 1,104, and 9 of 124, for the causes above. |
 | A21 | 269 of 1,412. In 145 the record names a slow store, while relays hid an eighth or a fifth. In 124 it names a lost route, and **only 35 of those came as the top relays died.** The others were not traced, and no relay had a fault. Pongs that are late on full cores would explain them. |
+
+## The self-test
+
+On the second run's history it caught 65 lies, and had no place for 32. It missed the lie for D5, a row that had no trial there, and caught that one on the full run's history. On the full history only the lies about hiding, tunnels, D5 and D6 were told, and none was missed.
