@@ -24,6 +24,6 @@ On the real programs, no leader passed the lead on, and 1 of 88 reads was refuse
 
 **Test.** `a_leader_is_replaced_although_every_sync_takes_longer_than_an_elections_timeout` in `crates/ledger/tests/cluster/succession.rs`, and `the_first_querier_to_have_only_slow_writes_stays_if_the_others_have_had_one` in `crates/ledger/src/links.rs`.
 
-**Cost.** With syncs of under 25 ms, a pre-vote's wait ends before the next follower's turn. On slower disks, an election that fails is repeated a few syncs later than before. The first one does fail if the ledger has been idle since the disks slowed, because nothing has measured them.
+**Cost.** With syncs of under 25 ms, a pre-vote's wait ends before the next follower's turn. Five failovers on sound disks took 0.07 to 0.16 s, against 0.06 to 0.23 s before. On slower disks, an election that fails is repeated a few syncs later than before. The first one does fail if the ledger has been idle since the disks slowed, because nothing has measured them.
 
 **Limits.** A change takes several syncs and is given 2 s. So with syncs of 0.6 s or more, most changes were still refused after the election.

@@ -1,5 +1,8 @@
 //! A restore neither raises an alarm by what has changed since its backup, nor ends one that is open.
 
+use std::fs;
+use std::net::TcpListener;
+
 use jiff::Timestamp;
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -7,9 +10,9 @@ use tallyproof_api::notice::{Notifier, Power};
 
 use crate::recovery::await_whole;
 use crate::regaining::{pass_all_on, restore_whole};
-use crate::restore::{ledger, restart_from_backup};
+use crate::restore::{QUERIERS, ledger, restart_from_backup};
 use crate::rig::{Rig, eventually};
-use crate::rollbacks::await_unconfirmed;
+use crate::rollbacks::{await_unconfirmed, roll_every_disk_back, snapshot_every_disk, unlock};
 
 fn set(rig: &Rig, question: &str) {
     rig.run(&["monitor", "set", "m", question, "--every", "1s"]);
@@ -75,6 +78,38 @@ fn no_monitor_is_checked_by_the_backups_question_while_keepsakes_are_awaited() {
     await_whole(&rig);
     await_monitor(&rig, "it is checked", |it| it["last_check"]["count"] == 0);
     assert_eq!(events(&rig, "monitor.firing"), 0);
+}
+
+#[test]
+// Known bug (misleading): journal/bugs/r4-rollback-fires-by-an-earlier-question.md
+#[should_panic(expected = "it fired by the earlier question")]
+fn no_monitor_fires_by_a_question_that_a_rollback_brought_back() {
+    let mut rig = Rig::start(3, 1, 1);
+    set(&rig, "patch == 'old'");
+    pass_all_on(&rig, &["r0"]);
+    snapshot_every_disk(&mut rig);
+    await_whole(&rig);
+    set(&rig, "patch == 'bad'");
+    pass_all_on(&rig, &["r0"]);
+    rig.set_facts("h0", json!({ "patch": "old" }));
+    // The relay goes on carrying sweeps, and cannot show its keepsake.
+    rig.stop("r0", Signal::TERM);
+    let (path, silent) = (rig.path("r0/relay.toml"), TcpListener::bind("127.0.0.1:0").unwrap());
+    let config = fs::read_to_string(&path).unwrap();
+    let mut cut_off: toml::Table = config.parse().unwrap();
+    cut_off["queriers"] = vec![format!("https://{}", silent.local_addr().unwrap())].into();
+    fs::write(&path, cut_off.to_string()).unwrap();
+    roll_every_disk_back(&mut rig);
+    rig.launch("r0");
+    (0..QUERIERS.len()).for_each(|querier| rig.await_ready(querier));
+    unlock(&rig);
+    await_monitor(&rig, "it is checked while locked", |it| it["last_check"]["count"] == 1);
+    rig.stop("r0", Signal::KILL);
+    fs::write(path, config).unwrap();
+    rig.launch("r0");
+    await_unconfirmed(&rig);
+    await_monitor(&rig, "the later question is back", |it| it["where"] == "patch == 'bad'");
+    assert_eq!(events(&rig, "monitor.firing"), 0, "it fired by the earlier question");
 }
 
 /// Returns the monitor once it has either recovered or found out whom to wait for.
