@@ -184,6 +184,20 @@ impl Builds {
     }
 }
 
+/// For hosts that a restore takes back. They may be running already, and so answer without first asking for
+/// leave, which is when an old agent would show.
+pub fn with_unknown(change: Change, agents: impl IntoIterator<Item = AgentId>) -> Change {
+    let unknown = format!("{UNKNOWN} {UNKNOWN}");
+    agents.into_iter().fold(change, |all, it| all.put(BUILDS, &it.0.to_string(), unknown.clone()))
+}
+
+/// The members that have yet to say what they run.
+pub fn unsaid(ledger: &Ledger, registry: &Registry) -> Result<Vec<AgentId>, Refusal> {
+    let rows = ledger.scan(BUILDS, Scan::default())?;
+    let builds = by_agent(&rows);
+    Ok(registry.members().map(|it| it.0).filter(|it| !builds.contains_key(&it.0)).collect())
+}
+
 /// Each agent's version and platform.
 fn by_agent(rows: &[Row]) -> HashMap<u32, (&str, &str)> {
     rows.iter()

@@ -18,6 +18,7 @@ use tallyproof_serving::refusal::{Ground, Refusal};
 use tallyproof_tables::{self as tables, PENDING, once};
 
 use super::bars::Barred;
+use super::builds;
 use super::clones::second_machines;
 use super::enrolment_request::{EnrolmentRequest, EnrolmentState, REVOKED};
 use super::registry::{Fleet, LoadedRegistry};
@@ -378,6 +379,7 @@ impl Edits {
         waiting.sort_by_key(|row| !matches!(row.pending.edit, Edit::RemoveAgent(_)));
 
         let (mut batch, mut spending) = (Batch::default(), Spending::default());
+        let mut taken_back = HashSet::new();
         for Queued { pending: Pending { edit, by, action, subject }, grant, .. } in waiting {
             let mut is_barred = false;
             for barred in bars_against(&edit, grant.is_some()).into_iter().flatten() {
@@ -386,6 +388,11 @@ impl Edits {
             }
             if is_barred {
                 continue;
+            }
+            if let Edit::AddAgent { key, .. } = edit
+                && (grant.is_none() || action == "host.readmit")
+            {
+                taken_back.insert(key);
             }
             if let (Some(grant), &Edit::AddAgent { key, .. }) = (grant, &edit) {
                 let uses = spending.of(&self.ledger, &by)?;
@@ -417,6 +424,8 @@ impl Edits {
                 change = keys::discard_unused(change, registry, *step);
             }
         }
+        let taken_back = batch.entries(registry).filter(|it| taken_back.contains(&it.1));
+        let change = builds::with_unknown(change, taken_back.map(|it| it.0));
         let unfit: HashSet<_> = quarantine::names(&self.ledger)?.into_iter().chain(down).collect();
         let unfit = registry.serving().filter(|(_, relay)| unfit.contains(&relay.name));
         let unfit: BTreeSet<RelayId> = unfit.map(|(id, _)| id).collect();
@@ -470,6 +479,15 @@ struct Batch {
 }
 
 impl Batch {
+    /// The IDs that its hosts will get, with their keys.
+    fn entries(&self, registry: &Registry) -> impl Iterator<Item = (AgentId, PublicKey)> {
+        let keys = self.edits.iter().filter_map(|edit| match edit {
+            Edit::AddAgent { key, .. } => Some(*key),
+            _ => None,
+        });
+        (registry.agents.len() as u32..).map(AgentId).zip(keys)
+    }
+
     /// Returns false for an edit that is dropped. Its client will ask again, and be told why.
     fn add(
         &mut self,

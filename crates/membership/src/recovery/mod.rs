@@ -24,6 +24,7 @@ use self::members::Members;
 use self::rows::Merge;
 pub use self::rows::Redefine;
 use crate::bars::last_restore;
+use crate::builds;
 use crate::edits::{HOST_REMOVAL, Pending, RELAY_REMOVAL, pending_key};
 use crate::registry::{Fleet, Numbered};
 use crate::restore::done_since::DoneSince;
@@ -197,6 +198,9 @@ impl Recovery {
         let now_s = tables::encode(&(self.ledger.agreed_time_ms() / 1000));
         let change = change.expect(RESTORES, name, None).put(RESTORES, name, now_s);
         let change = self.emptying(change, tables::with_fate(InRestore::Emptied))?;
+        let (ledger, registry) = (self.ledger.clone(), self.fleet.current().await);
+        let unsaid = run_blocking(move || builds::unsaid(&ledger, &registry)).await?;
+        let change = builds::with_unknown(change, unsaid);
         self.ledger.change(mark.write(renewal::request(change)), ledger_deadline()).await?;
         Ok(())
     }

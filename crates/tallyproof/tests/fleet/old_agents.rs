@@ -6,6 +6,8 @@ use tallyproof_api::enrolment::Member;
 use tallyproof_api::notice::Notifier;
 use tallyproof_registry::AgentId;
 
+use crate::regaining::restore_whole;
+use crate::restore::ledger;
 use crate::rig::{Rig, eventually};
 
 fn id_of(rig: &Rig, host: &str) -> AgentId {
@@ -82,4 +84,19 @@ fn one_old_agent_leaves_a_grouped_answer_verified() {
         answer["groups"].as_array().is_some_and(|all| all.iter().any(|it| it["too_old"] == true))
     });
     assert_eq!(json!([answer["status"], answer["interval"]]), json!(["verified", [4, 4]]));
+}
+
+#[test]
+fn a_host_that_may_have_started_since_the_backup_passes_for_no_release_after_a_restore() {
+    let mut rig = Rig::start(3, 1, 1);
+    let build = |rig: &Rig, host| rig.get(&format!("/v1/hosts/{host}"))["agent"].take();
+    eventually("it has checked in", || build(&rig, "h0").is_string());
+    let known = build(&rig, "h0");
+    rig.stop("h0", Signal::TERM);
+    rig.enrol_all(&["h1".into()]);
+    ledger(&rig, "backup");
+    rig.enrol_all(&["h2".into(), "h3".into()]);
+    restore_whole(&mut rig);
+    assert_eq!(build(&rig, "h0"), known);
+    assert_eq!(["h1", "h2", "h3"].map(|it| build(&rig, it)), ["unknown unknown"; 3]);
 }
