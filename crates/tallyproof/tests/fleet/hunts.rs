@@ -103,7 +103,10 @@ fn roles_and_sensitive_facts_cover_hunts_and_a_hosts_facts() {
     let [ann, bob, reader] = [("ann", "analyst"), ("bob", "analyst"), ("rob", "reader")]
         .map(|(name, role)| rig.client_for(name, &["--role", role]));
     let pins = json!({"where": "true", "select": "till.pin"});
+    // A hunt that has closed cannot be started again.
+    rig.signal("h0", Signal::STOP);
     assert_eq!([&reader, &ann, &bob].map(|it| put(it, "pins", pins.clone()).0), [403, 200, 200]);
+    rig.signal("h0", Signal::CONT);
     assert_eq!(put(&ann, "pins", json!({"where": "false"})).0, 409);
     assert_eq!(put(&ann, "all", json!({"where": "true", "select": "*"})).0, 200);
     assert_eq!(
