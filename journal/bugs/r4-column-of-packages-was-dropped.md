@@ -10,6 +10,8 @@
 
 **Fix.** A cell under such a heading refuses its row if it starts with a version, or is a sign or words such as "and earlier". Headings that plainly mean something else, such as `CVSS` and `Upgrade to`, are exempt. Reading the two columns as one range was rejected, since `Up to` does not say whether its own version is affected.
 
+**What the first fix missed.** A model testing it found that a heading with `not`, `date` or `time` anywhere in it was still passed over, as in `Up to (not including)` and `Malicious update`. So was an end with no dot, such as `5`, `*` or `latest`. It also refused tables that used to be read: one with a column `Malicious IP`, `Resolved in` or `Installed`, or with a day such as `15.09.2025`.
+
 **Test.** `a_version_or_a_sign_in_a_further_column_is_not_dropped_unsaid`.
 
 **Cost.** A column of decimals under an unusual heading must be deleted first. A version in the middle of a note is still not read.

@@ -8,7 +8,7 @@
 
 **Cause.** `JSON.parse` makes a double of every number.
 
-**Fix.** One function parses all replies with values, and keeps such a number whole.
+**Fix.** One function parses all replies with values, and keeps such a number whole. A model testing that found that the sum, least, greatest and percentiles were still cut to 16 digits, and that a value over 2^63 now linked to a question that is refused. Both are mended.
 
 **Test.** "a value of 64 bits keeps every digit", in Chromium.
 

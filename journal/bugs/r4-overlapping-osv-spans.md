@@ -8,6 +8,6 @@
 
 **Cause.** A start within an open span was dropped, and then so was its end.
 
-**Fix.** Such a start is paired with the next end that has none.
+**Fix.** Such a start is paired with the next end that has none, or else stays open if it is written just after a `last_affected` of the same version. The first fix remembered only one such start. A model testing it found that three spans in a row, or a second with no end, still lost versions.
 
-**Test.** `spans_of_one_range_that_meet_or_overlap_are_both_kept`.
+**Test.** `spans_of_one_range_that_meet_or_overlap_are_both_kept` and `any_number_of_spans_of_one_range_may_meet_or_overlap`.

@@ -338,6 +338,14 @@ fn a_version_or_a_sign_in_a_further_column_is_not_dropped_unsaid() {
         ("Operator", "<"),
         ("Comparison", "lte"),
         ("Notes", "and all earlier versions"),
+        ("Notes", "and all previous"),
+        ("Up to (not including)", "4.17.21"),
+        ("Not after", "4.17.20"),
+        ("Malicious update", "4.17.15"),
+        ("Also affected at runtime", "4.17.15"),
+        ("Up to", "5"),
+        ("Up to", "*"),
+        ("Through", "latest"),
     ] {
         for file in [
             format!("Package,Version,{heading}\na,4.0.0,{cell}"),
@@ -354,9 +362,17 @@ fn a_version_or_a_sign_in_a_further_column_is_not_dropped_unsaid() {
         ("Upgrade to", "4.17.21"),
         ("C2 IP", "192.0.2.7"),
         ("Notes", "Removed before it spread"),
+        ("Malicious IP", "192.0.2.7"),
+        ("Discovered", "15.09.2025"),
+        ("Date compromised", "2025.09.15"),
+        ("Not affected", "4.17.21"),
+        ("Resolved in", "4.17.21"),
+        ("Until", "2025-09-15"),
     ] {
-        assert_eq!(read(&format!("Package,Version,{heading}\na,4.0.0,{cell}")), "* a =4.0.0");
+        let said = read(&format!("Package,Version,{heading}\na,4.0.0,{cell}"));
+        assert_eq!(said, "* a =4.0.0", "{heading}");
     }
+    assert_eq!(read("NAME,INSTALLED,FIXED-IN,TYPE\na,4.0.0,4.17.21,npm"), "npm a <4.17.21");
 }
 
 #[test]
@@ -371,10 +387,48 @@ fn spans_of_one_range_that_meet_or_overlap_are_both_kept() {
 }
 
 #[test]
+fn any_number_of_spans_of_one_range_may_meet_or_overlap() {
+    for (events, spans) in [
+        ("[0 1] [1", "<=1.0.0; >=1.0.0"),
+        ("[0 1] [1 2] [2 3)", "<=1.0.0; >=1.0.0 <=2.0.0; >=2.0.0 <3.0.0"),
+        ("[1 3) [2 5) [4 6)", ">=1.0.0 <3.0.0; >=2.0.0 <5.0.0; >=4.0.0 <6.0.0"),
+        ("[0 1) [0 2) [0 3)", "<1.0.0; <2.0.0; <3.0.0"),
+        ("[1 3) [2 5) [7", ">=1.0.0 <3.0.0; >=2.0.0 <5.0.0; >=7.0.0"),
+        ("[0 [1 1]", "<=1.0.0"),
+        ("[0 [1 2) [3 4)", "<2.0.0; >=3.0.0 <4.0.0"),
+    ] {
+        let event = |it: &str| match it.split_at(1) {
+            ("[", "0") => json!({"introduced": "0"}),
+            ("[", major) => json!({"introduced": format!("{major}.0.0")}),
+            (major, "]") => json!({"last_affected": format!("{major}.0.0")}),
+            (major, _) => json!({"fixed": format!("{major}.0.0")}),
+        };
+        let said = read(&record("npm", events.split(' ').map(event).collect()));
+        assert_eq!(said.replace("npm a ", ""), spans, "{events}");
+    }
+}
+
+#[test]
 fn an_indicator_that_is_also_a_word_of_a_package_is_kept_if_it_stands_apart() {
     for domain in ["gocommunity[.]io", "gocommunity.io"] {
         let table = format!("type,value\ngo package,gocommunity.io/btree@1.0.0\ndomain,{domain}");
         assert!(read_as(None, &table).starts_with("gocommunity.io; "), "{domain}");
+    }
+    for row in [
+        "domain,gocommunity.io.",
+        "domain,*.gocommunity.io",
+        "domain,gocommunity.io:443",
+        "url,https://gocommunity.io/gate",
+    ] {
+        let table =
+            format!("type,value\ngo package,gocommunity.io/btree@1.0.0\n{row}\ndomain,z.io");
+        assert!(read_as(None, &table).starts_with("gocommunity.io; z.io; "), "{row}");
+    }
+    for heading in ["Package", "Name"] {
+        for link in ["https://evil-host.io/a/x", "https://evil-host.io/advisories/1"] {
+            let table = format!("{heading},Version,Reference\nevil-host.io/a/x,1.0.0,{link}");
+            assert!(!read_as(None, &table).starts_with("evil-host.io; "), "{table}");
+        }
     }
     assert_eq!(read_as(None, "Package,Version\nsocket.io,1.0.0"), "* socket.io =1.0.0");
     let said = read_as(None, "Name,Range\nBadnet,45.1.2.3");

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use regex::Regex;
 use tallyproof_indicator_types::Reading;
 use tallyproof_question::list::{ListKind, MAX_ENTRIES, Origin, written_name};
-use tallyproof_question::spelling::Addresses;
+use tallyproof_question::spelling::{Addresses, host_in};
 
 use super::column::Column;
 use super::doubts;
@@ -119,8 +119,12 @@ impl FeedLists {
         for cell in text.split(|it: char| it.is_whitespace() || ",;|\"'`".contains(it)) {
             if cell.contains("[.]") {
                 cell.replace("[.]", ".").split(['/', ':']).for_each(|it| _ = words.remove(it));
-            } else if !wholes.contains(cell) {
-                words.remove(cell);
+                continue;
+            }
+            let place = cell.split_once("://").map_or(cell, |it| it.1);
+            let ends = place.match_indices(['/', '@', ':']).map(|it| it.0).chain([place.len()]);
+            if !ends.map(|end| &place[..end]).any(|it| wholes.contains(it)) {
+                words.remove(host_in(cell).trim_start_matches("*.").trim_end_matches('.'));
             }
         }
         words

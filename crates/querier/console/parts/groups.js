@@ -84,7 +84,11 @@ function summaryView({ sum, least, greatest, mean, percentiles }) {
     ...Object.entries({ sum, least, greatest, mean: Number(mean.toPrecision(6)) }),
     ...percentiles.map(({ percent, value }) => [`p${percent}`, value]),
   ];
-  const inFull = (value) => value.toLocaleString("en-US", { maximumSignificantDigits: 16 });
+  const inFull = (value) =>
+    value.toLocaleString(
+      "en-US",
+      typeof value === "bigint" ? {} : { maximumSignificantDigits: 16 },
+    );
   return h(
     "dl.summary",
     figures.map(([name, value]) => h("div", h("dt", name), h("dd", inFull(value)))),

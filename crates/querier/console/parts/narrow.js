@@ -52,9 +52,10 @@ export function literal(value) {
 
 /**
  * @param {unknown} value
- * @returns {boolean} Whether reading it can have rounded no number.
+ * @returns {boolean} Whether no number in it can have been rounded, or is too large for an `int`.
  */
 function isExact(value) {
+  if (typeof value === "bigint") return value < 2n ** 63n;
   if (typeof value === "number") return Math.abs(value) <= Number.MAX_SAFE_INTEGER;
   return typeof value !== "object" || Object.values(value ?? {}).every(isExact);
 }

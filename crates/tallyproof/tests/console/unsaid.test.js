@@ -294,6 +294,16 @@ test("a value of 64 bits keeps every digit", async (t) => {
   const { id } = JSON.parse((await lab.tallyproof(...asked)).stdout);
   await page.goto(`${page.url().split("#")[0]}#/ask?answer=${id}`);
   await see(page, "dl.groups dt", "1768086000123456701");
+  await see(page, "dl.summary dd", "1,768,086,000,123,456,701");
+});
+
+test("a group whose value is too large for an int has no link that cannot be asked", async (t) => {
+  const page = await open(t, "ask");
+  const asked = ["ask", "n == 1", "--by", "18446744073709551610u + uint(n)", "--json"];
+  const { id } = JSON.parse((await lab.tallyproof(...asked)).stdout);
+  await page.goto(`${page.url().split("#")[0]}#/ask?answer=${id}`);
+  await see(page, "dl.groups dt", "18446744073709551611");
+  assert.equal(await page.locator('dl.groups a[href*="18446744073709551611"]').count(), 0);
 });
 
 test("the download of an unsaved answer says how many matches it lacks", async (t) => {

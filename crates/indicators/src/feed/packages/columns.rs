@@ -20,8 +20,14 @@ static PLAIN_WORDS: LazyLock<Regex> = LazyLock::new(|| {
 static OF_SOMETHING_ELSE: LazyLock<Regex> = LazyLock::new(|| {
     regex(
         "cvss|epss|score|severity|risk|rating|rank|size|download|percent|%|publish|upgrade|\
-          recommend|remedia|solution|mitigat|address|(?:^|[^a-z])(?:ips?|c2)(?:$|[^a-z])",
+          recommend|remedia|solution|resolved|mitigat|^installed$|^fix$",
     )
+});
+/// These are no versions, however harmful.
+static OF_ADDRESSES_OR_TIMES: LazyLock<Regex> =
+    LazyLock::new(|| regex("address|(?:^|[^a-z])(?:ips?|c2|dates?|time|count)(?:$|[^a-z])"));
+static OF_AN_END: LazyLock<Regex> = LazyLock::new(|| {
+    regex(r"^\W*(?:affected\W*)?(?:up\W*to|until|through|to|not after|less\W*than\w*)\b")
 });
 static OF_HARM: LazyLock<Regex> = LazyLock::new(|| {
     regex(r"(?:^|[^n])affected|impacted|vulnerable|malicious|compromised|infected|unsafe|bad")
@@ -47,7 +53,9 @@ pub enum Column {
     Unnamed,
     /// Its heading does not say whether a version under it is affected.
     Unknown,
-    /// No version under it is.
+    /// Where a range ends, if it is not a time that does.
+    End,
+    /// No version under it is affected.
     Other,
 }
 
@@ -59,7 +67,10 @@ impl Column {
         if heading.trim().is_empty() {
             Self::Unnamed
         } else if has(&["unaffected", "not ", "date", "time", "count"]) {
-            Self::Other
+            match Self::aside(&heading) {
+                Self::Unknown if has(&["not "]) || !OF_HARM.is_match(&heading) => Self::Other,
+                column => column,
+            }
         } else if heading.split_whitespace().count() > 4 {
             Self::aside(&heading)
         } else if has(&["fixed", "patched", "fix "]) && !has(&["unfixed", "unpatched"]) {
@@ -92,8 +103,15 @@ impl Column {
     }
 
     fn aside(heading: &str) -> Self {
-        let is_other = OF_SOMETHING_ELSE.is_match(heading) && !OF_HARM.is_match(heading);
-        if is_other { Self::Other } else { Self::Unknown }
+        if OF_ADDRESSES_OR_TIMES.is_match(heading)
+            || OF_SOMETHING_ELSE.is_match(heading) && !OF_HARM.is_match(heading)
+        {
+            Self::Other
+        } else if OF_AN_END.is_match(heading) {
+            Self::End
+        } else {
+            Self::Unknown
+        }
     }
 
     /// `None` unless these are the headings of a table that can have packages.

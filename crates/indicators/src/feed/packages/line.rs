@@ -35,6 +35,10 @@ static NO_NAME: LazyLock<Regex> = LazyLock::new(|| {
     regex(r"^v?[0-9]+(?:\.[0-9]+)+$|[0-9].*\.(?:[jw]ar|whl|tgz|tar\.gz|rpm|deb|apk)$")
 });
 static NAME_AND_VERSION: LazyLock<Regex> = LazyLock::new(|| regex(r"[-_]v?[0-9]+\.[0-9]+\.[0-9]"));
+/// With its year first, it could be a version too.
+static DAY: LazyLock<Regex> = LazyLock::new(|| regex(r"^[0-3][0-9]\.[01][0-9]\.20[0-9]{2}$"));
+/// The end of a range that has no dot.
+static END: LazyLock<Regex> = LazyLock::new(|| regex("(?i)^(?:v?[0-9]+|latest|current|newest)$"));
 static FLAW: LazyLock<Regex> = LazyLock::new(|| regex(r"\b(?:GHSA|[A-Z]+-[0-9]{4})[-:][\w-]+"));
 /// The type of an indicator that is a package, but does not say whose.
 static ANY_PACKAGE: LazyLock<Regex> = LazyLock::new(|| {
@@ -119,8 +123,11 @@ impl Line {
             !all(Column::Unnamed).into_iter().any(versions::are_in),
             "it has a version under no heading"
         );
-        let may_widen = |it: &&str| versions::are_in(it) || versions::is_a_sign(it);
-        if let Some(cell) = all(Column::Unknown).into_iter().find(may_widen) {
+        let may_widen =
+            |it: &&str| versions::are_in(it) && !DAY.is_match(it) || versions::is_a_sign(it);
+        let may_end = |it: &&str| may_widen(it) || versions::mean_every(it) || END.is_match(it);
+        let further = all(Column::Unknown).into_iter().find(may_widen);
+        if let Some(cell) = further.or_else(|| all(Column::End).into_iter().find(may_end)) {
             bail!(
                 "{:?} may say which versions are affected: put them all in one cell, such as \
                  `>=2.0 <=2.14.1`, or delete that column",
@@ -165,7 +172,8 @@ impl Line {
             ),
             [1, 0, 0] => {
                 let is_clean = |it: &&str| NOT_AFFECTED.contains(&&*it.to_lowercase());
-                let mut notes = [Column::Unknown, Column::Other].into_iter().flat_map(all);
+                let mut notes =
+                    [Column::Unknown, Column::End, Column::Other].into_iter().flat_map(all);
                 if let Some(status) = notes.find(is_clean) {
                     bail!("it says {status:?}, so its version may not be one that is affected");
                 }

@@ -1,6 +1,7 @@
 //! Records in the [OSV format](https://ossf.github.io/osv-schema/), in JSON or YAML.
 
 use std::cmp::Ordering;
+use std::collections::VecDeque;
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
@@ -217,7 +218,8 @@ fn spans(events: Vec<Event>, scheme: Scheme) -> Result<Vec<Span>> {
     // At one version, a fix comes before a new flaw, and that before a last affected version.
     let turn = |it: &(Bound, String)| (it.0 != Bound::Before, it.0 == Bound::UpTo);
     let mut sorted = Vec::<(Bound, String)>::new();
-    for event in events.into_iter().flat_map(bounds) {
+    let written = Vec::from_iter(events.into_iter().flat_map(bounds));
+    for event in written.iter().cloned() {
         let is_later = |other: &(Bound, String)| {
             let order = compare_versions(scheme, &other.1, &event.1);
             let order = order.map(|it| it.then(turn(other).cmp(&turn(&event))));
@@ -229,24 +231,34 @@ fn spans(events: Vec<Event>, scheme: Scheme) -> Result<Vec<Span>> {
         );
     }
     ensure!(sorted.iter().any(|it| it.0 == Bound::From), "a range has no `introduced`");
-    let (mut spans, mut open, mut spare_fix) = (Vec::new(), None, None::<String>);
-    // Where two spans overlap, the second starts while the first is open.
-    let mut inner = None;
-    for event in sorted {
+    let (mut spans, mut open, mut spare_fix) = (Vec::new(), VecDeque::new(), None::<String>);
+    let is_at = |a: &str, b: &str| compare_versions(scheme, a, b) == Some(Ordering::Equal);
+    // For each event, the most ends from there on that no start from there on accounts for.
+    let mut spare_ends = vec![0_usize; sorted.len() + 1];
+    for (at, event) in sorted.iter().enumerate().rev() {
+        let later = spare_ends[at + 1];
+        spare_ends[at] = if event.0 == Bound::From { later.saturating_sub(1) } else { later + 1 };
+    }
+    for (at, event) in sorted.iter().enumerate() {
         if event.0 == Bound::From {
             // A flaw that is fixed where it is introduced is in no version.
-            let order = spare_fix.take().and_then(|it| compare_versions(scheme, &it, &event.1));
-            if order != Some(Ordering::Equal) {
-                let start = Some(Vec::from_iter(Some(event).filter(|it| !is_first(it))));
-                (open, inner) =
-                    if open.is_some() { (open, inner.or(start)) } else { (start, None) };
+            let is_empty = spare_fix.take().is_some_and(|it| is_at(&it, &event.1));
+            // Within another span, it needs an end of its own, or to be written as that one's sequel.
+            let is_a_sequel = |it: &[(Bound, String)]| {
+                it[0].0 == Bound::UpTo && it[1] == *event && is_at(&it[0].1, &event.1)
+            };
+            let is_its_own = open.is_empty()
+                || spare_ends[at + 1] > open.len()
+                || written.windows(2).any(is_a_sequel);
+            if is_its_own && !is_empty {
+                open.push_back(Vec::from_iter(Some(event.clone()).filter(|it| !is_first(it))));
             }
-        } else if let Some(start) = open.take().or_else(|| inner.take()) {
-            spans.push([start, vec![event]].concat());
+        } else if let Some(start) = open.pop_front() {
+            spans.push([start, vec![event.clone()]].concat());
         } else {
-            spare_fix = Some(event.1);
+            spare_fix = Some(event.1.clone());
         }
     }
-    spans.extend(open);
+    spans.extend(open.pop_front());
     Ok(spans)
 }

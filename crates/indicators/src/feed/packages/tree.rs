@@ -241,7 +241,7 @@ fn is_for_packages(key: &str) -> bool {
 
 /// Whether it is a package with its versions, among members of other kinds.
 fn is_alone(key: &str, cell: &str, place: Place<'_>) -> bool {
-    matches!(Column::under(key), Column::Unknown | Column::Other)
+    matches!(Column::under(key), Column::Unknown | Column::End | Column::Other)
         && !place.is_aside
         && versions::are_in(cell)
         && Origin::Any.could_name(key)

@@ -79,7 +79,8 @@ pub fn are_in(cell: &str) -> bool {
 /// Whether a text makes a range of a version that stands in another cell.
 pub fn is_a_sign(cell: &str) -> bool {
     static SIGN: LazyLock<Regex> = LazyLock::new(|| {
-        let side = "before|after|prior|earlier|later|older|newer|below|above|lower|higher|up to";
+        let side =
+            "before|after|prior|previous|earlier|later|older|newer|below|above|lower|higher|up to";
         let than = "(?:less|greater) ?than[ a-z]*|[lg](?:te?|e)";
         regex(&format!(
             "(?i)^(?:[<>≤≥^~][= ]*|=[<>]|{than}|\
