@@ -706,7 +706,7 @@ Somebody who had written none of them read these three. The first two had gone w
 
 ## The audit, from `57f6bfec` to `80727ef4`
 
-A model that had written none of it read the whole diff of `audit/`. Two changes were looser, and it tightened both. Nobody else has read that tightening.
+A model that had written none of it read the whole diff of `audit/`. Two changes were looser, and it tightened both. The next section has the second reading of that.
 
 | Change | Verdict |
 |---|---|
@@ -726,6 +726,34 @@ The recorder now notes each connection to each querier, with the bytes that the 
 
 So the rule is again that of 0.3.0: an answer may hear no host that had no way to a querier. What is left is that TLS hides whether those bytes were a receipt or a knock, and that a neighbour on the LAN may have collected the receipt, as over UDP.
 
-A run with long firewalls then showed two right answers being blamed, as the rows of `57f6bfec` would have blamed them too. **Both mends excuse more than those rows did, and need a second reader.** A host may keep two tunnels to the sweeper alone, and the evidence does not count such a host. And A6 held `direct_path.heard`, which is of the whole fleet, against only the hosts in the question's scope.
+A run with long firewalls then showed two right answers being blamed, as the rows of `57f6bfec` would have blamed them too. **Both mends excuse more than those rows did.** A host may keep two tunnels to the sweeper alone, and the evidence does not count such a host. And A6 held `direct_path.heard`, which is of the whole fleet, against only the hosts in the question's scope.
 
 In [the full run](audit-of-0.3.1.md), no answer needed the excuse, and in that second run 41 did. The self-test has three new lies: a spare that carried nothing, one behind a cut of HTTPS, and a firewall that lets through one host more than spoke.
+
+## From `80727ef4` to 0.3.1
+
+A model that had written none of them read every changed line of the tests and of `audit/`. Two tests were looser, and are strict again.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `a_few_slow_stores_do_not_delay_a_stream_of_questions_about_another` | It asked one question before the stream, since it took 400 ms against a limit of 396. | **Looser:** the workload was changed to fit. The old test is back beside the new one, as an expected failure. It fails on two of six draws, so it plays further seeds after its own. |
+| `steady_revocations_get_four_rotations_at_once_and_then_one_an_hour` | 24 at once, and then at most an hour apart, and at most 96 in three days | **Looser without need.** 24 is the fix. The rest are again exactly an hour apart, and exactly 95. |
+| `a_rotation_follows_the_last_by_an_hour_or_a_day…` | 24 earlier rotations, where it had four | As strict. Four contradicted the expected failure beside it, which now passes unchanged, and has a twin for 24. |
+| `decoys_outside_a_questions_scope_do_not_crowd_out_its_matches` | Two stores of decoys, where it had five | As strict. The old scene runs under a new name, and demands the same exact count. It demands `suspect`, since `verified` with a sixth hidden breaks the audit's row B11. |
+| `one_fast_clock_moves_nothing_even_if_only_two_have_been_read`, an expected failure | It demands the earlier clock for expiry, and the later for dates. | Rightly replaced: of two clocks, nothing shows which is wrong. It claims less, since a fast clock still misdates answers, as its journal entry says. `one_clock_that_is_days_ahead…` keeps both its cases and gains one. |
+| `a_host_of_a_large_fleet_asks_for_leave_soon_after_an_outage`, an expected failure | Three tests of the number of callers, and of the pause that follows from it | Rightly replaced: it compared two constants, and only a stampede of 400,000 hosts could have passed it. Ten seconds are now demanded for up to 8,000 hosts that wait, in a fleet of any size. More still wait longer. |
+| `a_group_is_as_large_as_the_periods_need…` | The same three sizes, with some monitors due and not all | As strict. The old sizes with all due were the bug, a new test has that case, and the limit of half a sweep is unchanged. |
+| `late_records.rs`, `lookups.rs`, `late/followed.rs` | `is_complete` became `gap` | As strict, and four tests also demand the reason. |
+| `links.rs`, `advisories.rs`, `tail/tests.rs`, `http/server.rs`, two tests of moving relays | Renamed fields or tests, and new arguments | The same. |
+| The samples of `batch v2` | A field more | The same. That version has not been released. |
+| Expected failures that now pass | Only the marker is gone, or cases were added | As strict. |
+| The audit's record of connections, and D6 | As in the section above | Stricter than at `80727ef4`: it demands bytes, the right querier and no cut of HTTPS. One thing is wider: a connection counts from its first sample if it is in the next. |
+| The audit excuses a host that holds two tunnels to the sweeper alone | The evidence need not count it | Excuses more, rightly. Such a host had a way to the sweeper, and must still have sent bytes by it. |
+| A6 holds `direct_path.heard` against the whole fleet | It took only the question's scope | Excuses more, rightly. The figure is of the whole fleet, as rule 6 of docs/evidence.md has it. |
+| `roles_and_sensitive_facts_cover_hunts_and_a_hosts_facts` | Its host is paused while the hunt is started twice. | As strict. A closed hunt's name is now refused, which another test demands, and this one still demands the same codes of each role. |
+
+A further model read the whole diff of `audit/` from `57f6bfec`. Neither ran the audit. It excuses no wrong count, interval or status that the rows of 0.3.0 caught, but three rules accept more than those did:
+
+- D4, D14 and D15 accept a heard host whose spare tunnel, or a LAN neighbour's, brought bytes. 0.3.0 had no spares. A connection that only opened or closed near the answer counts too, and a host with two tunnels to the sweeper need not be in `direct_path.heard`.
+- A6 bounds `direct_path.heard` by such hosts in the whole fleet. That takes in those that relays brought, so it is slack while many spares are open. The scene that blocks HTTPS too still demands 0.
+- D6 accepts version 6 if a value has a gap. No fact in the audit has one, so such evidence would have to pass the row that compares groups' values with the truth.

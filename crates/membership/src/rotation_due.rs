@@ -109,8 +109,7 @@ mod tests {
             staged.extend((earliest_s(Cause::Revoked, &staged, now_s) <= now_s).then_some(now_s));
         }
         assert_eq!(staged[..24], Vec::from_iter((0..24).map(|it| it * 60)));
-        assert!(staged.windows(2).all(|it| it[1] - it[0] <= 3600));
-        assert!(staged.len() <= 24 + 3 * 24, "{} in three days", staged.len());
+        assert!(staged[23..].windows(2).all(|it| it[1] - it[0] == 3600) && staged.len() == 95);
         assert_eq!(earliest_s(Cause::Replaced, &[0], 60), DAY_S);
     }
 

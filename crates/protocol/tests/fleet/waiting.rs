@@ -198,18 +198,31 @@ fn witnesses_that_an_answer_needs_are_not_taken_for_withheld_when_they_are_only_
     }
 }
 
-/// They are an eighth of the fleet, so the first sweep must find out that they are not dropped.
-#[test]
-fn a_few_stores_that_were_just_slow_do_not_delay_a_stream_of_questions_about_another() {
+/// Slows four stores of 30, and asks a stream of questions about another after `before_stream`.
+fn assert_a_few_slow_stores_delay_no_stream(seed: u64, before_stream: fn(&mut World)) {
     let [usual, few] = [0, 4].map(|slow_stores| {
-        let mut world = fleet(6);
+        let mut world = fleet(seed);
         world.slow_down(0..slow_stores, 400);
-        world.time("n < 0", 0);
+        before_stream(&mut world);
         let waits = world.verified_waits("store == 's29' && n < 0", 100, ms(100));
         assert_eq!(waits.len(), 100, "with {slow_stores} slow stores");
         waits.iter().sum::<Duration>() / 100
     });
-    assert!(few < usual * 11 / 10, "{usual:?}, {few:?}");
+    assert!(few < usual * 11 / 10, "they delayed it from {usual:?} to {few:?}");
+}
+
+/// They are an eighth of the fleet, so the first sweeps must find out that they are not dropped.
+/// Some draws stay within the limit, so it demands many.
+#[test]
+// Known bug (degraded): journal/bugs/r4-narrow-answers-miss-a-dropped-eighth.md
+#[should_panic(expected = "they delayed it")]
+fn a_few_slow_stores_do_not_delay_a_stream_of_questions_about_another() {
+    (6..22).for_each(|seed| assert_a_few_slow_stores_delay_no_stream(seed, |_| {}));
+}
+
+#[test]
+fn a_few_stores_that_were_just_slow_do_not_delay_a_stream_of_questions_about_another() {
+    assert_a_few_slow_stores_delay_no_stream(6, |world| _ = world.time("n < 0", 0));
 }
 
 #[test]
