@@ -95,7 +95,7 @@ impl Pipeline {
     pub async fn answer(
         self: Arc<Self>,
         request: Request,
-        is_allowed: impl FnOnce(&Request) -> Result<(), Refusal>,
+        is_allowed: impl FnOnce() -> Result<(), Refusal>,
     ) -> Result<Bytes, Refusal> {
         // If the key's answer is on our own disk, replay it without asking the fleet. A conclusive
         // check takes a round trip to the leader, so it runs in parallel with the query.
@@ -111,7 +111,7 @@ impl Pipeline {
         });
         let mut answering = pin!(async {
             let counted = self.collect_and_catch_up(&request).await?;
-            match is_allowed(&request) {
+            match is_allowed() {
                 // A disk that has failed meanwhile has nothing new to say.
                 Err(refusal) if !refusal.is_temporary() => Err(refusal),
                 _ => self.save(&request, counted).await,

@@ -136,3 +136,29 @@ fn progress_shows_no_host_until_a_majority_has_confirmed_the_token_but_is_not_si
     seen.dedup();
     assert_eq!(seen, [Progress { heard: 0, matched: 0, pending: 2 }]);
 }
+
+#[test]
+fn progress_shows_no_host_to_an_asker_that_lost_its_right_while_the_querier_was_frozen() {
+    let rig = Rig::start(3, 3, 2);
+    rig.await_hosts(2, 2);
+    let cases = [("ann", ["token", "revoke", "ann"]), ("bob", ["sensitive", "mark", "patch"])];
+    for (name, change) in cases {
+        let (note, noted) = mpsc::channel();
+        let client = rig.client_for(name, &["--role", "analyst"]);
+        let watching = client.watching(move |it| note.send(it).unwrap());
+        let status = || watching.ask_at(2, "patch == '7.2'", None).map_or(0, |it| it.status);
+        eventually("it is answered", || status() == 200);
+        noted.try_iter().for_each(drop);
+        // The sweep waits for this host, so there is time for progress.
+        ["q3", "h1"].iter().for_each(|it| rig.signal(it, Signal::STOP));
+        rig.run(&change);
+        thread::scope(|scope| {
+            let asking = scope.spawn(status);
+            thread::sleep(Duration::from_millis(300));
+            rig.signal("q3", Signal::CONT);
+            assert_ne!(asking.join().unwrap(), 200);
+        });
+        assert!(noted.try_iter().all(|it| it.heard == 0), "{name} was shown a host");
+        rig.signal("h1", Signal::CONT);
+    }
+}

@@ -17,6 +17,7 @@ use tallyproof_access::sensitive::{self, Hidden};
 use tallyproof_access::tokens::TokenStore;
 use tallyproof_access::trust::Trust;
 use tallyproof_api::explain::{self, Explanation};
+use tallyproof_api::refusal::RefusalCode;
 use tallyproof_api::token::Token;
 use tallyproof_asking::pipeline::{self, Pipeline};
 use tallyproof_ledger::{HistoryFilter, Keyed, Ledger, PAGE_BYTES};
@@ -153,7 +154,8 @@ pub async fn ask(
     Query(explain): Query<Explain>,
     Body(ask): Body<Ask>,
 ) -> Result<Response, Refused> {
-    let (watched, deadline) = (watch.as_ref().map(|it| it.begin()), ask.deadline(since));
+    let deadline = ask.deadline(since, received)?;
+    let watched = watch.as_ref().map(|it| it.begin());
     // With no majority by then, there would be no time to ask another querier, or to save.
     let confirming = trust.confirm(received, received + (deadline - received) * 2 / 3);
     let beginning =
@@ -161,25 +163,37 @@ pub async fn ask(
     // The sweep runs meanwhile, and nothing of it is shown before.
     let (begun, confirmed) = tokio::join!(beginning, confirming);
     confirmed?;
-    watch.inspect(|it| it.confirm());
-    let answered = begun?.await.map_err(|_| Refusal::unavailable("this querier is stopping"))?;
+    let (answering, is_allowed) = begun?;
+    // The majority may have brought a revocation, or the mark of a sensitive fact.
+    watch.filter(|_| is_allowed().is_ok()).inspect(|it| it.confirm());
+    let answered = answering.await.map_err(|_| Refusal::unavailable("this querier is stopping"))?;
     Ok(explain.add_to(answered?).map(json_bytes)?)
 }
 
+type Answering = JoinHandle<Result<Bytes, Refusal>>;
+
 impl Ask {
-    fn deadline(&self, WaitingSince(since): WaitingSince) -> Instant {
+    /// It leaves [`LEAST_TIMEOUT`] after any handshake. With less, each step that failed for want of time
+    /// would blame the load or the other queriers.
+    fn deadline(&self, since: WaitingSince, received: Instant) -> Result<Instant, Refusal> {
+        let (WaitingSince(since), earliest) = (since, received + LEAST_TIMEOUT);
+        if since + REPLY_WITHIN < earliest {
+            let reason = "the TLS handshake left too little time to hear the fleet: ask again";
+            return Err(Refusal::unavailable(reason).coded(RefusalCode::OutOfTime));
+        }
         let timeout = self.timeout_ms.map_or(REPLY_WITHIN, Duration::from_millis);
-        since + timeout.clamp(LEAST_TIMEOUT, REPLY_WITHIN)
+        Ok(earliest.max(since + timeout.min(REPLY_WITHIN)))
     }
 }
 
-/// Checks the question, and starts the task that answers it.
+/// Checks the question, and starts the task that answers it. Also returns a check of its asker's rights by
+/// what this querier knows when that is called.
 async fn begin(
     (ledger, tokens, pipeline): (Ledger, Arc<TokenStore>, Arc<Pipeline>),
     (token, headers): (Token, &HeaderMap),
     mut ask: Ask,
     (Range { start: received, end: deadline }, watched): (Range<Instant>, Option<WatchId>),
-) -> Result<JoinHandle<Result<Bytes, Refusal>>, Refusal> {
+) -> Result<(Answering, impl Fn() -> Result<(), Refusal> + use<>), Refusal> {
     if !ask.only_if_saved {
         super::slips::refuse(&ask.expression, ask.group_by.as_deref())?;
     }
@@ -212,21 +226,17 @@ async fn begin(
         received,
         deadline,
     };
-    let secret = bearer(headers)?.to_owned();
-    let is_allowed = move |request: &pipeline::Request| {
+    let (secret, prompt) = (bearer(headers)?.to_owned(), request.prompt.clone());
+    let is_allowed = move || {
         tokens.confirm(&secret)?;
         if token.may_see_sensitive() {
             return Ok(());
         }
-        sensitive::check_question(
-            &ledger,
-            &token,
-            &Question::compile(&request.prompt.expression)?,
-        )?;
-        let group_by = request.prompt.options.group_by.as_deref();
+        sensitive::check_question(&ledger, &token, &Question::compile(&prompt.expression)?)?;
+        let group_by = prompt.options.group_by.as_deref();
         group_by.map_or(Ok(()), |it| Hidden::from(&ledger, &token)?.check(it))
     };
-    Ok(tokio::spawn(callers::charged(pipeline.answer(request, is_allowed))))
+    Ok((tokio::spawn(callers::charged(pipeline.answer(request, is_allowed.clone()))), is_allowed))
 }
 
 /// Read a saved answer
@@ -370,4 +380,27 @@ fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, Refusal> {
 
 pub(super) fn no_answer() -> Refusal {
     Refusal::not_found("no answer is saved under this ID")
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_question_has_half_a_second_after_its_handshake_or_is_refused_as_out_of_time() {
+        let left_ms = |timeout_ms: Option<u64>, handshake_ms| {
+            let ask = json!({ "where": "true", "timeout_ms": timeout_ms });
+            let (ask, since) = (serde_json::from_value::<Ask>(ask).unwrap(), Instant::now());
+            let received = since + Duration::from_millis(handshake_ms);
+            let deadline = ask.deadline(WaitingSince(since), received);
+            deadline.map(|it| (it - received).as_millis()).map_err(|it| it.code)
+        };
+        assert_eq!(left_ms(None, 600), Ok(4000));
+        assert_eq!(left_ms(Some(9000), 0), Ok(4600));
+        assert_eq!(left_ms(Some(1), 0), Ok(500));
+        assert_eq!(left_ms(Some(700), 600), Ok(500));
+        assert_eq!(left_ms(None, 4500), Err(RefusalCode::OutOfTime));
+    }
 }
