@@ -431,6 +431,7 @@ fn a_host_that_crashes_or_loses_its_data_is_not_taken_for_a_clone() {
         rig.launch("h0");
         eventually("it answers", || {
             let (_, answer) = rig.ask("true");
+            assert!(answer["id"].is_string(), "{answer}");
             // It may have been killed before its first knock.
             let mut warnings = answer["warnings"].as_array().unwrap().iter();
             assert!(warnings.all(|it| it.to_string().contains("no relay was down")), "{answer}");
@@ -656,7 +657,7 @@ fn await_the_copys_answer(rig: &Rig) {
 }
 
 fn assert_only_h0_is_in_doubt(rig: &Rig, answer: &Value) {
-    let id = answer["id"].as_str().unwrap();
+    let id = answer["id"].as_str().unwrap_or_else(|| panic!("{answer}"));
     let failed = rig.get(&format!("/v1/queries/{id}/hosts?state=failed"));
     assert_eq!([&failed["hosts"], &answer["interval"]], [&json!(["h0"]), &json!([0, 1])]);
     assert!(answer["warnings"].to_string().contains("running as h0"), "{answer}");

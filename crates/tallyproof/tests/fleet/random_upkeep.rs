@@ -64,6 +64,9 @@ impl Upkeep {
                 let options = ["--role", "agent", "--max-uses", "2"];
                 let token = rig.run(&[&["token", "create", &name], &options[..]].concat());
                 enrol_with(rig, &name, &token);
+                // As a copy of that machine would.
+                let part = ["enrol", "agent", "--new-identity", "--store", "s0", "--dir", &name];
+                rig.run(&[&part[..], &["--host", &format!("{name}-copy")]].concat());
             }
             1 if undoes => _ = try_to(&["relay", "remove", &last]),
             1 => {
@@ -83,10 +86,12 @@ impl Upkeep {
             }
             4 if undoes => _ = rig.run(&["host", "clones", "--dismiss", "h1"]),
             4 => {
-                let sign = "other_hardware";
-                let report =
-                    json!({ "run": count + 1, "sign": sign, "machine": name, "running": true });
-                rig.client_as("h1").until_done(|it| it.post("/v1/clones", &report)).unwrap();
+                for (run, sign) in [(count + 1, "other_hardware"), (count + 101, "heard_elsewhere")]
+                {
+                    let report =
+                        json!({ "run": run, "sign": sign, "machine": name, "running": true });
+                    rig.client_as("h1").until_done(|it| it.post("/v1/clones", &report)).unwrap();
+                }
                 // The second of these leaves the first one open. Then a sweep hears a third.
                 (0..2).for_each(|_| run_an_earlier_release(rig, "h1"));
                 let stray = format!("{}/{}", rig.key("h1/agent.key").public().0, count + 1);
