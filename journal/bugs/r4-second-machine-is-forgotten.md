@@ -29,8 +29,10 @@
 
 The first try wrote the replaced machine's open run from its report, so the withdrawal ended both. The new test showed that. It also remembered only clones that had reported themselves, and the tester's script stopped its clone sooner. So the sweeper now saves a newcomer itself, once a sweep has heard the run that had leave before it. Looking only until the newcomer lapsed missed it in one of two runs of that script.
 
-**What is left.** A monitor awaits the new host only as it does any host: if an alarm is open and its labels allow a match. That is also how it treats a move. A copy that stops before it has reported itself is remembered only after the next sweep, so in an idle fleet a closed hunt can read clean for some seconds. It is taken for a restart if the sweeper or the host's run changes before the next sweep. A new identity from the `enrol` of 0.3.0 has no link.
+A second model then gave one host two clones during an open hunt, parted the clean one and shut down the infected one. The hunt closed with nothing unsure, since it took the machine that parted for the clone that had been seen. That guess is gone. Counting a row for each run against the partings was not tried: a copy that parts without having run would still account for another.
+
+**What is left.** A monitor awaits the new host only as it does any host: if an alarm is open and its labels allow a match. That is also how it treats a move. A copy that stops before it has reported itself is remembered only after the next sweep, so in an idle fleet a closed hunt can read clean for some seconds. It is taken for a restart if the sweeper or the host's run changes before the next sweep. An expected failure shows the first. A new identity from the `enrol` of 0.3.0 has no link.
 
 **Tests.** All but the last in `tallyproof/tests/fleet/second_machines.rs`. Each fails with the earlier program.
 
-**Cost.** A row for each new identity, and one for each host that has had such a clone. They are never deleted, but for the second by a dismissal. A batch of a hunt has one more field. A replaced machine that starts once and is then scrapped must be dismissed. A clean copy of a match that gets a name outside an `until_no` hunt must be excused. Closed hunts are unsure of a host that is copied later, since nothing shows when the copy was made.
+**Cost.** A row for each new identity, and one for each host that has had such a clone. They are never deleted, but for the second by a dismissal. A batch of a hunt has one more field. So that an open hunt is sure of a host whose clone has run and then parted, the host must be dismissed. A replaced machine that starts once and is then scrapped must be dismissed. A clean copy of a match that gets a name outside an `until_no` hunt must be excused. Closed hunts are unsure of a host that is copied later, since nothing shows when the copy was made.

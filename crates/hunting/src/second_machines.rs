@@ -1,19 +1,17 @@
 //! A hunt is about machines, and one of its hosts may turn out to have been two.
 //!
 //! The machine that gets a key of its own joins every open hunt that has the host. A no is unsure while
-//! any second machine of its host has not joined.
-
-use std::collections::HashSet;
+//! any second machine of its host may not have joined. Nothing shows that a clone which was seen is the
+//! machine that parted, or the only one.
 
 use tallyproof_hunts::Hosts;
 use tallyproof_membership::clones::second_machines::SecondMachine;
 use tallyproof_membership::registry::Fleet;
 use tallyproof_registry::{AgentId, PublicKey, Registry};
 use tallyproof_serving::refusal::Refusal;
-use tallyproof_tables::{HUNT_BATCHES, HUNT_HOSTS};
+use tallyproof_tables::HUNT_HOSTS;
 
 use super::shelf::{Loaded, Shelf};
-use super::stored::batch_key;
 
 /// The second machines that have turned up since a hunt began, and that it lacks.
 #[derive(Default)]
@@ -32,9 +30,8 @@ impl Lacking {
         hunt: &Loaded,
         registry: &Registry,
     ) -> Result<Self, Refusal> {
-        let written = |table, key: &str| ledger.get(table, key).map(|it| it.map(|it| it.revision));
-        let (all, started) =
-            (clones.second_machines()?, written(HUNT_HOSTS, &hunt.id.to_string())?);
+        let all = clones.second_machines()?;
+        let started = ledger.get(HUNT_HOSTS, &hunt.id.to_string())?.map(|it| it.revision);
         let since = &all[all.partition_point(|it| Some(it.revision) <= started)..];
         if since.is_empty() {
             return Ok(Self::default());
@@ -43,22 +40,16 @@ impl Lacking {
             let results = hunt.results();
             (results.hosts(), results.next_batch())
         };
-        let last_saved = written(HUNT_BATCHES, &batch_key(hunt.id, batches.saturating_sub(1)))?;
         let in_hunt = |key| ids(fleet, registry, key).into_iter().rfind(|it| hosts.contains(it.0));
-        let partings = since.iter().filter(|it| it.own_key.is_some());
-        let parted_from: HashSet<_> = partings.filter_map(|it| in_hunt(&it.of)).collect();
         let mut lacking = Self { batches, ..Self::default() };
-        for SecondMachine { of, own_key, revision } in since {
+        for SecondMachine { of, own_key, .. } in since {
             let Some(host) = in_hunt(of) else { continue };
             match own_key {
                 Some(key) if in_hunt(key).is_none() => {
                     lacking.parted.extend(ids(fleet, registry, key).pop().map(|it| (host, it)));
                 }
-                // A clone that runs while the hunt is open is taken to be the machine that parts.
-                None if !parted_from.contains(&host) || Some(*revision) > last_saved => {
-                    lacking.with_a_clone.insert(host.0);
-                }
-                _ => {}
+                Some(_) => {}
+                None => _ = lacking.with_a_clone.insert(host.0),
             }
         }
         Ok(lacking)

@@ -1,5 +1,8 @@
 //! Hunts and monitors, when one name turns out to have been on two machines.
 
+use std::thread;
+use std::time::Duration;
+
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -116,6 +119,48 @@ fn a_closed_hunt_stays_unsure_of_a_host_whose_copy_asked_to_start_only_once() {
     eventually("it is told to wait", || copy.send(&rig.client, 0).is_ok_and(|it| it.status == 202));
     eventually("answers have no doubt", || rig.ask(INFECTED).1["certain"] == true);
     await_hunt(&rig, "all", json!({ "unsure": 1 }));
+}
+
+#[test]
+fn a_hunt_stays_unsure_of_a_host_whose_clone_stopped_though_another_copy_has_parted() {
+    let mut rig = Rig::start(3, 1, 2);
+    rig.stop("h1", Signal::TERM);
+    copy(&rig);
+    start_hunt(&rig, "all", INFECTED, false);
+    for running in [true, false] {
+        let report =
+            json!({ "run": 1, "sign": "heard_elsewhere", "machine": "third", "running": running });
+        rig.client_as("h0").until_done(|it| it.post("/v1/clones", &report)).unwrap();
+    }
+    give_new_identity(&rig, "copy");
+    rig.launch("h1");
+    rig.launch("copy");
+    await_hunt(&rig, "all", json!({ "state": "closed", "matched": 1, "unsure": 1 }));
+
+    rig.run(&["host", "clones", "--dismiss", "h0"]);
+    await_hunt(&rig, "all", json!({ "unsure": 0 }));
+}
+
+#[test]
+// Known bug (wrong answer): journal/bugs/r4-second-machine-is-forgotten.md
+#[should_panic(expected = "the copy is forgotten")]
+fn a_closed_hunt_stays_unsure_of_a_host_whose_copy_asked_only_a_sweeper_that_was_then_lost() {
+    let mut rig = Rig::start(3, 1, 2);
+    start_hunt(&rig, "all", INFECTED, false);
+    await_hunt(&rig, "all", json!({ "state": "closed", "unsure": 0 }));
+    // So that no sweep of this sweeper hears it after its copy has asked.
+    rig.signal("h0", Signal::STOP);
+    let copy = newcomer(&rig);
+    eventually("it is told to wait", || copy.send(&rig.client, 0).is_ok_and(|it| it.status == 202));
+    ["q1", "q2", "q3"].iter().for_each(|querier| _ = rig.stop(querier, Signal::KILL));
+    rig.signal("h0", Signal::CONT);
+    ["q1", "q2", "q3"].iter().for_each(|querier| rig.launch(querier));
+    (0..3).for_each(|querier| rig.await_ready(querier));
+    eventually("answers have no doubt", || rig.ask(INFECTED).1["certain"] == true);
+    for _ in 0..60 {
+        assert_eq!(rig.get("/v1/hunts/all")["unsure"], 1, "the copy is forgotten");
+        thread::sleep(Duration::from_secs(1));
+    }
 }
 
 #[test]
