@@ -161,6 +161,26 @@ fn a_library_is_found_in_a_7z_archive_that_unpacks_itself() {
 }
 
 #[test]
+fn a_file_that_is_no_archive_is_no_gap_though_it_is_named_like_a_first_piece() {
+    let host = Host::new("");
+    host.plant("table.001", [&[0x5d, 0, 0, 0x80, 0][..], &[0xff; 4000]].concat());
+    in_shell(&host, "seq 9999 | gzip | tee access.log.2027-01-01.gz app-00.gz >3f9c0baa");
+    assert_eq!(verdict(&host, "libraries.exists(l, l.name == 'log4j-core')"), Some(false));
+}
+
+#[test]
+fn a_first_piece_is_known_by_any_prefix_and_any_longer_count() {
+    for split in ["-d - b.tar.gz", "-d -a5 - b.", "-d - b.chunk", "--additional-suffix=.part - b."]
+    {
+        let host = Host::new("");
+        host.plant("a.jar", log4j());
+        let pack = format!("tar -cz filler a.jar | split -b 20000 {split}");
+        in_shell(&host, &format!("seq 30000 >filler; {pack}; rm filler a.jar"));
+        assert_eq!(verdict(&host, "libraries.exists(l, l.name == 'log4j-core')"), None, "{split}");
+    }
+}
+
+#[test]
 fn a_library_in_a_later_piece_of_a_split_archive_is_not_denied() {
     for (flags, name) in
         [("", "b.tar.aa"), ("-z", "b.tgz.part-aa"), ("-z", "xaa"), ("", "b.tar.00")]

@@ -230,9 +230,9 @@ pub fn is_named_as_an_image(name: &str) -> bool {
 
 /// As `split`, 7-Zip and `zip -s` name the first of several. Nothing marks the others.
 pub fn is_named_as_a_first_piece(name: &str) -> bool {
-    let last = name.rsplit(['.', '-', '_']).next().unwrap_or(name);
-    let count = ["part", "x", "z"].iter().find_map(|it| last.strip_prefix(it)).unwrap_or(last);
-    count.ends_with("aa") || ["00", "01", "000", "001", "0000", "0001"].contains(&count)
+    let name = name.strip_suffix(".part").unwrap_or(name);
+    let count = &name[name.trim_end_matches(|it: char| it.is_ascii_digit()).len()..];
+    name.ends_with("aa") || count.len() > 1 && matches!(count.parse::<u8>(), Ok(0 | 1))
 }
 
 /// What a packed file's contents are called.

@@ -263,7 +263,11 @@ impl<'a> Opener<'a> {
         let start = start_of(&mut *bytes)?;
         let place = match Kind::of(&start) {
             None if kinds::is_named_as_an_image(place.name) => place,
-            None => return self.note_damage(&[][..], place),
+            // It is no archive, so no later piece can hold a member.
+            None => {
+                let named = kinds::ecosystem_of(place.name);
+                return self.note(Err(Stop::Gap(Unread::Damaged)), place.path, named);
+            }
             Some(Kind::Program | Kind::Script) if kinds::is_named_as_plain(place.name) => {
                 return Ok(());
             }

@@ -45,6 +45,7 @@ impl Opener<'_> {
             _ => self.with_a_window(read),
         };
         match read {
+            Err(Stop::Gap(Unread::Damaged)) if may_be_plain => Ok(()),
             Err(Stop::Gap(Unread::Damaged)) => self.note_damage(&[][..], place),
             Err(Stop::Gap(_)) if kinds::is_named_as_plain(place.name) => Ok(()),
             read => read,
