@@ -12,4 +12,6 @@
 
 **Cost.** `npm malware,socket.io` needs a version or a plainer type. Without, `list publish` takes the domain, names the row as not checked, and exits with 4.
 
-**Test.** `the_language_of_some_malware_does_not_make_its_domain_a_package`.
+At first any single label passed for a domain. A model that tested the fix with `list publish` found `Go typosquat,boltdb-go` left out, and `npm malware,event-stream` called damaged. A domain here now needs a dot.
+
+**Tests.** `a_name_with_no_dot_stays_a_package_whatever_follows_its_ecosystem` and `the_language_of_some_malware_does_not_make_its_domain_a_package`.

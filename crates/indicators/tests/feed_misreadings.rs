@@ -202,6 +202,17 @@ fn the_language_of_some_malware_does_not_make_its_domain_a_package() {
 }
 
 #[test]
+fn a_name_with_no_dot_stays_a_package_whatever_follows_its_ecosystem() {
+    for (row, expected) in [
+        ("npm malware,event-stream", "npm event-stream"),
+        ("PyPI typosquat,reqeusts", "PyPI reqeusts"),
+        ("Go typosquat,boltdb-go", "Go boltdb-go"),
+    ] {
+        assert_eq!(entries(&read(&format!("type,value\n{row}"), None, None)), expected, "{row}");
+    }
+}
+
+#[test]
 fn the_name_of_an_image_or_a_package_does_not_list_its_registry_or_its_maker() {
     let table = "artifact_type,name,versions\ndomain,evil-c2.com,\ndocker image,images.example.org/a/b,0.1\n\
                  npm package,@example.org/lint,1.8\nGo module,example.org/a/b,1";

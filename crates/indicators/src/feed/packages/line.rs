@@ -333,7 +333,10 @@ const MAVEN: Origin = Origin::Library(Ecosystem::Maven);
 fn is_a_place(text: &str) -> bool {
     let host =
         text.rsplit_once(':').filter(|it| it.1.parse::<u16>().is_ok()).map_or(text, |it| it.0);
-    let is_listed = |kind: &ListKind| kind.usual(text).is_ok() || kind.usual(host).is_ok();
+    // A list of domains takes a single label too, but that is how most packages are named.
+    let is_listed = |kind: &ListKind| {
+        kind.usual(text).or_else(|_| kind.usual(host)).is_ok_and(|it| it.contains(['.', ':']))
+    };
     text.contains("://")
         || !text.contains(['/', '@'])
             && [ListKind::Addresses, ListKind::Domains].iter().any(is_listed)
