@@ -15,4 +15,6 @@
 
 An unfinished line of Suricata's makes no gap, since it writes in blocks, and its count shows a lost alert.
 
-**Tests.** `a_snapshot_denies_nothing_while_its_log_ends_in_part_of_a_line`, `a_snapshot_from_before_a_missing_rotated_file_denies_nothing`, `a_file_that_osquery_did_not_hash_denies_no_hash` and `an_alert_that_suricata_discarded_is_not_denied_within_the_window`.
+A model that tested the fix found `SHA256` and `sha256_hash` still denied, since only a name's end counted, in lower case. Any part now does. A column that is renamed to plain `hash` still denies.
+
+**Tests.** `an_empty_hash_of_osquery_denies_nothing_in_a_column_that_was_renamed`, `a_snapshot_denies_nothing_while_its_log_ends_in_part_of_a_line`, `a_snapshot_from_before_a_missing_rotated_file_denies_nothing`, `a_file_that_osquery_did_not_hash_denies_no_hash` and `an_alert_that_suricata_discarded_is_not_denied_within_the_window`.

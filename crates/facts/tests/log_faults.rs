@@ -392,6 +392,16 @@ fn a_file_that_osquery_did_not_hash_denies_no_hash() {
     }
 }
 
+#[test]
+fn an_empty_hash_of_osquery_denies_nothing_in_a_column_that_was_renamed() {
+    for column in ["SHA256", "sha256_hash", "fileMd5"] {
+        let logs = Logs::new();
+        logs.snapshot("q", 5, 0, json!([{"path": "/opt/large", column: ""}]));
+        let question = format!("osquery.q.exists(row, row.{column} == '{}')", "ab".repeat(32));
+        assert_eq!(logs.says(&question), None, "{column}");
+    }
+}
+
 const SHIFT: &str = "for n in 8 7 6 5 4 3 2 1; do for z in '' .gz; do \
     [ ! -e $l.$n$z ] || mv $l.$n$z $l.$((n+1))$z; done; done";
 const HARMLESS: [&str; 5] = [

@@ -28,7 +28,7 @@ const MAX_QUERIES: usize = 512;
 const OTHER_QUERIES: &str = "osquery's log cannot show that a query is not scheduled; \
     check the query's name, and that it is a snapshot query which has run";
 const UNFINISHED: &str = "osquery's log ends in part of a line; is its disk full?";
-/// A column that ends in one of these holds a hash.
+/// A column with one of these in its name, in any case, holds a hash.
 const HASHES: [&str; 3] = ["md5", "sha1", "sha256"];
 
 pub struct Osquery {
@@ -144,7 +144,8 @@ fn without_unread_hashes(mut row: Value) -> Value {
     const NO_FILES: [&str; 5] = ["directory", "block", "character", "fifo", "socket"];
     let has_no_file = row["path"] == "" || NO_FILES.iter().any(|it| row["type"] == *it);
     if let Some(columns) = row.as_object_mut().filter(|_| !has_no_file) {
-        columns.retain(|name, cell| *cell != "" || !HASHES.iter().any(|it| name.ends_with(it)));
+        let is_a_hash = |name: String| HASHES.iter().any(|it| name.contains(it));
+        columns.retain(|name, cell| *cell != "" || !is_a_hash(name.to_ascii_lowercase()));
     }
     row
 }
