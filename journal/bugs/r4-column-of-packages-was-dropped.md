@@ -8,7 +8,7 @@
 
 **Cause.** Any heading that was not understood was taken for one over notes.
 
-**Fix.** A cell under such a heading refuses its row if it starts with a version, or is a sign or words such as "and earlier". Headings that plainly mean something else, such as `CVSS` and `Upgrade to`, are exempt. Reading the two columns as one range was rejected, since `Up to` does not say whether its own version is affected.
+**Fix.** A cell under such a heading refuses its row if it starts with a version, or is a sign or words such as "and earlier". A heading is exempt only if all its words are harmless, as in `CVSS` and `Upgrade to`. At first one such word was enough, which let `Not safe` and `Also at risk` through. Reading the two columns as one range was rejected, since `Up to` does not say whether its own version is affected.
 
 **What the first fix missed.** A model testing it found that a heading with `not`, `date` or `time` anywhere in it was still passed over, as in `Up to (not including)` and `Malicious update`. So was an end with no dot, such as `5`, `*` or `latest`. It also refused tables that used to be read: one with a column `Malicious IP`, `Resolved in` or `Installed`, or with a day such as `15.09.2025`.
 

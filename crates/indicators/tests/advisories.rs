@@ -335,6 +335,9 @@ fn a_version_or_a_sign_in_a_further_column_is_not_dropped_unsaid() {
         ("Also affected", "4.17.15"),
         ("Latest malicious version", "4.17.15"),
         ("The last one that has the flaw", "<=4.17"),
+        ("Not safe", "4.17.15"),
+        ("Also at risk", "4.17.15"),
+        ("Max value", "4.17.20"),
         ("Operator", "<"),
         ("Comparison", "lte"),
         ("Notes", "and all earlier versions"),
@@ -357,6 +360,10 @@ fn a_version_or_a_sign_in_a_further_column_is_not_dropped_unsaid() {
     }
     for (heading, cell) in [
         ("CVSS", "9.8"),
+        ("CVSS v3 base score", "9.8"),
+        ("Last known good version", "3.9.0"),
+        ("Not affected", "5.0.0"),
+        ("Wanted", "4.17.21"),
         ("Weekly downloads", "2.6M"),
         ("Latest version", "4.17.21"),
         ("Upgrade to", "4.17.21"),

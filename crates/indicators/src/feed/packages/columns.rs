@@ -16,21 +16,22 @@ static PLAIN_WORDS: LazyLock<Regex> = LazyLock::new(|| {
     )
 });
 
-/// What such a heading is over may look like a version, but is not one that is affected.
+/// What a heading of just these words is over may look like a version, but is not one that is affected.
 static OF_SOMETHING_ELSE: LazyLock<Regex> = LazyLock::new(|| {
-    regex(
-        "cvss|epss|score|severity|risk|rating|rank|size|download|percent|%|publish|upgrade|\
-          recommend|remedia|solution|resolved|mitigat|^installed$|^fix$",
-    )
+    let harmless = "cvss|epss|score|severity|risk|impact|confidence|rating|rank|size|download|percent|%|\
+        publish|upgrade|update|recommend|remedia|solution|resolved|mitigat|installed|current|wanted|fix|\
+        safe|latest|clean|good|unaffected|not.?affected|not.?vulnerable";
+    let filler = "version|release|known|last|first|next|base|level|total|weekly|monthly|file|bytes|[km]b|\
+        to|in|by|v|[^a-z]";
+    let word = format!("(?:{harmless})(?:e?s|e?d|t?ion|age|ile)?");
+    regex(&format!("^(?:{filler})*{word}(?:{word}|(?:{filler})s?)*$"))
 });
 /// These are no versions, however harmful.
-static OF_ADDRESSES_OR_TIMES: LazyLock<Regex> =
-    LazyLock::new(|| regex("address|(?:^|[^a-z])(?:ips?|c2|dates?|time|count)(?:$|[^a-z])"));
+static OF_ADDRESSES_OR_TIMES: LazyLock<Regex> = LazyLock::new(|| {
+    regex("address|(?:^|[^a-z])(?:ips?|c2|dates?|time|timestamp|count)(?:$|[^a-z])")
+});
 static OF_AN_END: LazyLock<Regex> = LazyLock::new(|| {
     regex(r"^\W*(?:affected\W*)?(?:up\W*to|until|through|to|not after|less\W*than\w*)\b")
-});
-static OF_HARM: LazyLock<Regex> = LazyLock::new(|| {
-    regex(r"(?:^|[^n])affected|impacted|vulnerable|malicious|compromised|infected|unsafe|bad")
 });
 
 #[derive(Clone, Copy, PartialEq)]
@@ -66,17 +67,14 @@ impl Column {
         let word = heading.trim_matches(|it: char| !it.is_alphabetic());
         if heading.trim().is_empty() {
             Self::Unnamed
-        } else if has(&["unaffected", "not ", "date", "time", "count"]) {
-            match Self::aside(&heading) {
-                Self::Unknown if has(&["not "]) || !OF_HARM.is_match(&heading) => Self::Other,
-                column => column,
-            }
-        } else if heading.split_whitespace().count() > 4 {
+        } else if has(&["unaffected", "not ", "date", "time", "count"])
+            || heading.split_whitespace().count() > 4
+        {
             Self::aside(&heading)
         } else if has(&["fixed", "patched", "fix "]) && !has(&["unfixed", "unpatched"]) {
             Self::Fixed
         } else if has(&["safe", "latest", "clean", "good"]) {
-            if OF_HARM.is_match(&heading) { Self::Unknown } else { Self::Other }
+            Self::aside(&heading)
         } else if ["introduced", "introduced in", "introduced version"].contains(&word) {
             Self::Introduced
         } else if has(&["version", "range"]) || ["affected", "vulnerable"].contains(&word) {
@@ -103,9 +101,7 @@ impl Column {
     }
 
     fn aside(heading: &str) -> Self {
-        if OF_ADDRESSES_OR_TIMES.is_match(heading)
-            || OF_SOMETHING_ELSE.is_match(heading) && !OF_HARM.is_match(heading)
-        {
+        if OF_ADDRESSES_OR_TIMES.is_match(heading) || OF_SOMETHING_ELSE.is_match(heading) {
             Self::Other
         } else if OF_AN_END.is_match(heading) {
             Self::End

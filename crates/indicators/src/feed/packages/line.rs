@@ -126,7 +126,10 @@ impl Line {
         let may_widen =
             |it: &&str| versions::are_in(it) && !DAY.is_match(it) || versions::is_a_sign(it);
         let may_end = |it: &&str| may_widen(it) || versions::mean_every(it) || END.is_match(it);
-        let further = all(Column::Unknown).into_iter().find(may_widen);
+        // An address has four numbers.
+        let is_short = |it: &&str| !is_of_indicators && it.matches('.').count() < 3;
+        let values = all(Column::Indicator).into_iter().filter(is_short);
+        let further = all(Column::Unknown).into_iter().chain(values).find(may_widen);
         if let Some(cell) = further.or_else(|| all(Column::End).into_iter().find(may_end)) {
             bail!(
                 "{:?} may say which versions are affected: put them all in one cell, such as \
