@@ -742,7 +742,7 @@ A model that had written none of them read every changed line of the tests and o
 | `decoys_outside_a_questions_scope_do_not_crowd_out_its_matches` | Two stores of decoys, where it had five | As strict. The old scene runs under a new name, and demands the same exact count. It demands `suspect`, since `verified` with a sixth hidden breaks the audit's row B11. |
 | `one_fast_clock_moves_nothing_even_if_only_two_have_been_read`, an expected failure | It demands the earlier clock for expiry, and the later for dates. | Rightly replaced: of two clocks, nothing shows which is wrong. It claims less, since a fast clock still misdates answers, as its journal entry says. `one_clock_that_is_days_ahead…` keeps both its cases and gains one. |
 | `a_host_of_a_large_fleet_asks_for_leave_soon_after_an_outage`, an expected failure | Three tests of the number of callers, and of the pause that follows from it | Rightly replaced: it compared two constants, and only a stampede of 400,000 hosts could have passed it. Ten seconds are now demanded for up to 8,000 hosts that wait, in a fleet of any size. More still wait longer. |
-| `a_group_is_as_large_as_the_periods_need…` | The same three sizes, with some monitors due and not all | As strict. The old sizes with all due were the bug, a new test has that case, and the limit of half a sweep is unchanged. |
+| `a_group_is_as_large_as_the_periods_need…` | The same three sizes, with some monitors due and not all | As strict. It has since been put back as it was, with the fix that it served. |
 | `late_records.rs`, `lookups.rs`, `late/followed.rs` | `is_complete` became `gap` | As strict, and four tests also demand the reason. |
 | `links.rs`, `advisories.rs`, `tail/tests.rs`, `http/server.rs`, two tests of moving relays | Renamed fields or tests, and new arguments | The same. |
 | The samples of `batch v2` | A field more | The same. That version has not been released. |

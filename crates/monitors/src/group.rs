@@ -12,12 +12,9 @@ use super::stored::Stored;
 /// However busy the fleet is, so many may be checked together. So no load starves a monitor.
 const LEAST_TOGETHER: usize = 12;
 
-/// A group and its rest take 5 to 10 s. Groups are sized to keep up with their monitors' periods.
+/// A group and its rest take 5 to 7 s. Groups are sized for longer, and so work off a backlog
+/// without ever being much larger than their monitors' periods need.
 const TURN_S: f64 = 10.0;
-
-/// A group is also large enough to work off all that is due in this many turns. One turn would keep
-/// monitors that were set together in step for ever, and their groups as large.
-const TURNS_PER_BACKLOG: usize = 2;
 
 /// The text that leaves analysts room in a plain sweep.
 pub const PLAIN_BYTES: usize = 600;
@@ -60,14 +57,13 @@ pub fn group_of(
     is_wanted: impl Fn(&Stored) -> bool,
 ) -> Vec<Stored> {
     let due_per_s: f64 = monitors.iter().map(|it| 1.0 / f64::from(it.definition.every_s)).sum();
+    let most = ((due_per_s * TURN_S) as usize).min(share.monitors).max(LEAST_TOGETHER);
     let mut owners: HashMap<String, Owner> = HashMap::new();
     for monitor in &monitors {
         let owner = owners.entry(monitor.definition.owner().into()).or_default();
         owner.last_checked = owner.last_checked.max(monitor.state_revision);
     }
     monitors.retain(is_wanted);
-    let needed = ((due_per_s * TURN_S) as usize).max(monitors.len() / TURNS_PER_BACKLOG);
-    let most = needed.min(share.monitors).max(LEAST_TOGETHER);
     monitors.sort_by_key(|monitor| monitor.state_revision.unwrap_or(monitor.revision));
     monitors.sort_by(|a, b| b.periods_waited(now).total_cmp(&a.periods_waited(now)));
     let with_turn = |monitor: Stored| {

@@ -145,8 +145,11 @@ impl Querier {
         let is_behind = older.any(|it| !it.is_busy && it.has_laggards());
         let spared_until = (is_behind && !self.queue.has_narrow())
             .then(|| self.started_at + TUNING.lag.max(limits.busy_for));
+        // A sweep asks for hidden hosts until its deadline, so as many questions as can wait share one.
+        let shared_until = late_at.filter(|_| overload.hiding().is_some() && !self.has_no_caller());
         let wanted = done_at
             .max(spared_until)
+            .max(shared_until)
             .map_or(wanted, |it| wanted.max(it.min(late_at.unwrap_or(it))));
         let mut busy = self.sweeps.iter().filter(|it| it.is_busy);
         // A fleet with a backlog is left to work it off, but is tried now and then.

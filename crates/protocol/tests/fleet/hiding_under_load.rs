@@ -105,6 +105,18 @@ fn relays_that_hide_a_quarter_and_delay_the_rest_are_flagged_under_load() {
     assert_holding_is_flagged(|n| if n % 4 == 0 { 4500 } else { 1300 });
 }
 
+/// Each of them runs to its deadline, and costs far more than one that is answered.
+#[test]
+fn sweeps_that_relays_stall_come_as_seldom_as_their_questions_allow() {
+    let mut world = with_direct_paths(1);
+    hold_in_relays(&mut world, |n| if n % 20 < 13 { 250 * (n as u64 / 20) } else { 0 });
+    assert_flagged_under_load(&mut world);
+    let before = world.sweeps.len();
+    assert_flagged_under_load(&mut world);
+    let sweeps = world.sweeps.len() - before;
+    assert!(sweeps <= 10, "{sweeps} in 12 s");
+}
+
 #[test]
 fn a_new_sweeper_flags_relays_that_stall_every_store_from_its_first_question() {
     let mut world = with_direct_paths(4);
