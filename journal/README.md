@@ -58,6 +58,8 @@ Entries name releases by their commits, and [the changelog](../CHANGELOG.md) has
 | Entry | What won | By how much |
 |---|---|---|
 | [speed-of-0.3.1](speed-of-0.3.1.md) | The changes below, in turn with 0.3.0 at 400,000 hosts | Where an incident's time goes, and which targets were missed. |
+| [at-the-limits](at-the-limits.md) | The promises among 400,000 hosts, with hostile relays and faults under load | No wrong or late answer. A querier's fault costs the questions that are over 2.3 s old. |
+| [audit-of-0.3.1](audit-of-0.3.1.md) | The audit, before this release's last fixes | Nothing lost, and no wrong verdict. Fourteen rows broke. |
 | [half-time](half-time.md) | Timing a sweep's work by its first half, over the lateness of its last hosts | One slow store got two thirds of the questions refused, and now gets none. |
 | [briefs](briefs.md) | Keyed fingerprints for receipts, and whole hashes only for witnesses | A volley sends hosts 1.8 KB, and not 6.7. |
 | [teams](teams.md) | One poll of a large segment for several parts | With five stores of 4,000 to 8,000 hosts, 400 of 400 questions were verified. |

@@ -488,28 +488,41 @@ Models found these, in `57f6bfec` or in the fixes since. [What the fixes cost](.
 | Bug | State |
 |---|---|
 | [A jar that has its artifact's name nowhere in it is denied](r4-jar-without-its-name.md) | open |
-| [A library in the image of a disk is denied](r4-library-in-a-disk-image.md) | open |
 | [A long monitor stops when its advisory gains a list](r4-long-monitor-stops-as-its-advisory-grows.md) | open |
 | [A mended host fails if another vendor names its package differently](r4-another-vendors-name.md) | open |
+| [A store's last relay is asked again too late](r4-last-relay-is-asked-again-too-late.md) | open |
 | [After a rollback, a monitor can fire by an earlier question](r4-rollback-fires-by-an-earlier-question.md) | open |
-| [Relays can hide the matches of an answer that was lost with its sweeper](r4-unsaved-answer-teaches-no-successor.md) | open |
-| [`matches` denies a cut name in a row with no column of a process](r4-pattern-against-a-cut-name.md) | open |
+| [Answers miss while many hosts switch off or on](r4-many-hosts-switch-on-or-off.md) | open |
+| [Late records were complete although their hosts' relays were down](r4-complete-record-after-a-takeover.md) | open |
+| [Light sweeps bury a slow fleet before any reply can show it](r4-light-sweeps-bury-a-slow-fleet.md) | open |
+| [New monitors wait for minutes for their first check](r4-new-monitors-wait-for-minutes.md) | open |
+| [One stolen agent makes small counts `suspect`, or holds every answer](r4-one-stolen-agent-spoils-answers.md) | open |
 | [A brief made matching hosts fail](r4-brief-failed-matching-hosts.md) | partly fixed |
+| [A host that is revoked after four rotations reads questions for an hour](r4-fifth-revocation-waits.md) | partly fixed |
+| [A late record is incomplete with no querier at fault, and blamed the querier](r4-late-record-is-incomplete-with-no-querier-at-fault.md) | partly fixed |
+| [A library in the image of a disk is denied](r4-library-in-a-disk-image.md) | partly fixed |
+| [A list of 100,000 addresses got questions refused while it spread](r4-large-list-spoils-answers.md) | partly fixed |
 | [A mended host matches the record for another module stream](r4-module-streams.md) | partly fixed |
 | [A patched host failed for each package that Next.js carries](r4-vendored-copy-has-no-version.md) | partly fixed |
 | [A querier that is resumed on a clock that ran on votes as if it had forgotten nothing](r4-resumed-on-a-clock-that-ran-on.md) | partly fixed |
 | [A repeat with no change ID undoes somebody's later change](r4-repeat-with-no-id.md) | partly fixed |
+| [A restore drops a change that only a minority of the keepers had](r4-change-kept-by-a-minority.md) | partly fixed |
 | [A rollback that loses only the last minutes' answers is not noticed](r4-rollback-of-minutes-is-not-noticed.md) | partly fixed |
 | [A script that ran was recorded only with its interpreter's hash](r4-scripts-hash-denied.md) | partly fixed |
+| [A stolen agent that a restore forgot gets its relay named](r4-forgotten-agent-frames-its-relay.md) | partly fixed |
 | [A store's askers fill its thin link with duplicates](r4-askers-fill-a-thin-link.md) | partly fixed |
 | [After a restore, a revoked match did not hold its alarm open](r4-revoked-match-after-a-restore.md) | partly fixed |
-| [Any analyst could change the lists of a monitor with a long question](r4-long-monitor-lost-the-guard-of-its-lists.md) | partly fixed |
 | [Changes are lost in a restore if the 16 oldest relays were all cut off](r4-only-the-oldest-relays-keep-changes.md) | partly fixed |
 | [Changes that are made before any keepsake is back reach none](r4-changes-before-any-keepsake-is-back.md) | partly fixed |
 | [Every answer of a large, healthy fleet said that the direct path was down](r4-every-answer-doubted-the-direct-path.md) | partly fixed |
+| [Load and slow hosts moved the sweeper's role](r4-load-moved-the-role.md) | partly fixed |
 | [One token's large answers or stalled uploads stopped everybody](r4-bytes-were-not-charged.md) | partly fixed |
 | [Questions were taken that no sweep could finish](r4-doomed-questions-were-admitted.md) | partly fixed |
+| [Relays hid a match while the queriers relearned the hosts' addresses](r4-hidden-while-addresses-are-relearned.md) | partly fixed |
+| [Relays that stall get questions refused, and not flagged](r4-stalling-relays-got-questions-refused.md) | partly fixed |
+| [The farewells of a large store overflowed its line](r4-farewells-overflow-a-thin-line.md) | partly fixed |
 | [`session end --made end` spared what a person made under another name](r4-made-under-another-name.md) | partly fixed |
+| [A busy sweeper calls witnesses withheld that it requested too late](r4-late-request-called-withheld.md) | fixed |
 | [A busy sweeper took its own delay for the stores'](r4-own-delay-taken-for-the-fleets.md) | fixed |
 | [A change of leader is taken for a rollback](r4-change-of-leader-taken-for-a-rollback.md) | fixed |
 | [A cleared host that matched a revised list kept its first value](r4-second-match-keeps-its-first-value.md) | fixed |
@@ -519,14 +532,17 @@ Models found these, in `57f6bfec` or in the fixes since. [What the fixes cost](.
 | [A container that used rpm kept its host from saying no](r4-container-that-uses-rpm.md) | fixed |
 | [A container's packages were denied](r4-containers-packages.md) | fixed |
 | [A cut name was taken for the whole, in `seen` and in osquery's rows](r4-cut-name-taken-for-whole.md) | fixed |
+| [A dated log was taken for the first piece of an archive](r4-dated-log-taken-for-a-first-piece.md) | fixed |
 | [A domain lost its spellings if files have its ending too](r4-domain-with-a-files-ending.md) | fixed |
 | [A feed's range became its ends, and a saved e-mail's address became another](r4-ranges-over-two-lines-and-saved-mail.md) | fixed |
 | [A flood of questions cost the queriers their majority](r4-flood-cost-the-majority.md) | fixed |
+| [A further column of a table of packages was dropped unsaid](r4-column-of-packages-was-dropped.md) | fixed |
+| [A host denied what its logs had not told it whole](r4-logs-not-read-whole.md) | fixed |
 | [A host said no to an advisory that left out its release](r4-release-that-an-advisory-leaves-out.md) | fixed |
+| [A host that started in an outage paused as if the whole fleet were waiting](r4-slow-to-get-leave.md) | fixed |
 | [A host with a gap in its list was in no other group's interval](r4-gap-is-in-no-other-group.md) | fixed |
 | [A host with an open run or a clone was certainly clean in a grouped question](r4-doubted-host-is-clean-in-a-group.md) | fixed |
 | [A host with no UDP had tunnels only to the URLs that it was enrolled with](r4-tunnels-miss-queriers.md) | fixed |
-| [A hunt called its webhook after its admin was revoked, or it was stopped](r4-hunts-webhook-outlives-its-end.md) | fixed |
 | [A hunt ended on a no from a host that was starting or shutting down](r4-hunts-closed-on-a-passing-no.md) | fixed |
 | [A hunt kept old agents' no's across an upgrade](r4-hunt-kept-noes-from-before-the-upgrade.md) | fixed |
 | [A hunt took an old reply for a new one](r4-hunts-took-old-replies.md) | fixed |
@@ -539,6 +555,7 @@ Models found these, in `57f6bfec` or in the fixes since. [What the fixes cost](.
 | [A large jar that a server still ran counted as mended](r4-large-open-jar.md) | fixed |
 | [A late keepsake undoes a choice of the backup's own value](r4-late-keepsake-undoes-the-backups-value.md) | fixed |
 | [A late keepsake undoes a relay's address, or a choice that is made while its edit waits](r4-keepsake-undoes-a-relays-address.md) | fixed |
+| [A late record read as open just after its querier had closed it](r4-closed-late-record-read-open.md) | fixed |
 | [A late record was complete although its hosts did not know their new relays](r4-late-record-complete-after-a-move.md) | fixed |
 | [A leader that could not be called, or had a slow disk, stayed leader](r4-leader-that-cannot-be-called.md) | fixed |
 | [A library in a tar in xz is denied](r4-tar-in-xz.md) | fixed |
@@ -547,8 +564,11 @@ Models found these, in `57f6bfec` or in the fixes since. [What the fixes cost](.
 | [A list of work missed its advisory's new list, and a new indicator](r4-hunt-missed-a-new-list-or-indicator.md) | fixed |
 | [A map of packages lost members, and a flaw from version 0 left out Go's pseudo-versions](r4-map-of-packages-lost-members.md) | fixed |
 | [A map that held a gap, and infinity, were given as exact values](r4-part-given-as-a-whole-value.md) | fixed |
-| [A match that was moved out of a hunt's scope was shown as cleared](r4-moved-match-cleared-by-its-labels.md) | fixed |
+| [A match that dies before it testifies makes later answers `suspect`](r4-dead-match-spoils-later-answers.md) | fixed |
 | [A match's signed row vanished once it was cleaned, moved or revoked](r4-hunts-hid-signed-rows.md) | fixed |
+| [A misspelt field of a request was left out unsaid](r4-misspelt-fields-were-left-out.md) | fixed |
+| [A narrow question is `verified` while relays drop an eighth of the fleet](r4-narrow-answers-miss-a-dropped-eighth.md) | fixed |
+| [A neighbour's spare tunnel vouched for a host that a firewall blocked](r4-neighbours-spare-vouched-for-a-blocked-host.md) | fixed |
 | [A no to a replaced list counted, if a querier of 0.3.0 saved it](r4-old-querier-answered-a-replaced-list.md) | fixed |
 | [A notice lapsed at once, just after all the clocks had stepped forward](r4-notice-lapsed-after-a-step-of-the-clocks.md) | fixed |
 | [A number that osquery logs as a number is denied as text](r4-osquery-number-against-text.md) | fixed |
@@ -558,41 +578,50 @@ Models found these, in `57f6bfec` or in the fixes since. [What the fixes cost](.
 | [A process's name took in a sensitive argument](r4-name-took-in-an-argument.md) | fixed |
 | [A querier whose history has parted does not say so](r4-parted-querier-does-not-say-why.md) | fixed |
 | [A quiet store kept the files that a compaction had replaced](r4-replaced-log-files-stayed.md) | fixed |
-| [A receiver that hung stopped the fleet's questions](r4-hung-webhook.md) | fixed |
 | [A record with Go's `custom_ranges` means every version](r4-go-custom-ranges.md) | fixed |
+| [A relay that drops witnesses is not named while it answers no pings](r4-dropper-that-answers-no-pings.md) | fixed |
+| [A relay that forges only after using up its quota is not named](r4-forgery-beyond-the-quota.md) | fixed |
 | [A repeat got a final 400 in place of its saved answer](r4-repeat-is-refused-after-a-withdrawal.md) | fixed |
+| [A reply's deadline waited behind the work that it bounds](r4-deadline-waited-behind-its-work.md) | fixed |
 | [A restore turns a hunt's match into a clean result](r4-restore-cleans-a-hunt.md) | fixed |
 | [A restore undoes `querier move`](r4-restore-undoes-querier-moves.md) | fixed |
 | [A save was confirmed for bytes that were saved nowhere](r4-save-confirmed-for-other-bytes.md) | fixed |
 | [A search of a Maven name saw only one spelling](r4-search-of-a-maven-name.md) | fixed |
-| [A slow host in a quick store never answered a hunt](r4-slow-host-never-answered-a-hunt.md) | fixed |
+| [A slow handshake was reported as overload, or as a lost majority](r4-slow-handshake-blamed-the-queriers.md) | fixed |
 | [A source rpm was judged by a guessed epoch](r4-source-rpm-epoch.md) | fixed |
 | [A stream's cursor gave away a sensitive group](r4-cursor-gives-away-a-group.md) | fixed |
 | [A sweep said who was heard before the hosts with no relay had answered](r4-hosts-with-no-relay-accounted-early.md) | fixed |
 | [A time or a number was compared as text, and a SHA-256 with a list of MD5s](r4-times-and-numbers-as-text.md) | fixed |
 | [A tunnel never followed its querier to a new URL](r4-tunnel-kept-its-first-url.md) | fixed |
+| [A type such as `Go C2` made a domain into a package](r4-language-makes-a-package.md) | fixed |
+| [A virtual machine that was copied at any time after a restore failed questions for good](r4-copy-after-a-restore-is-doubted-for-good.md) | fixed |
 | [Advisories for Go could only say no](r4-go-placeholders.md) | fixed |
 | [After a restore, a monitor fired by an earlier question](r4-restore-fires-by-an-earlier-question.md) | fixed |
+| [After a restore, a newer host's old agent is believed](r4-restore-believes-an-old-agent.md) | fixed |
 | [After a restore, a reworded monitor fires for its old question's matches](r4-restore-keeps-a-reworded-monitors-matches.md) | fixed |
-| [After a restore, heartbeats said `ok` during an alarm](r4-heartbeat-from-a-backup.md) | fixed |
-| [After a restore, one passing no cleared a match](r4-restore-cleared-a-relapsed-match.md) | fixed |
-| [After a restore, other hosts were sent under a `webhook-id` that had been used](r4-webhook-id-reused.md) | fixed |
 | [An advisory was read only in part, so hosts said a false no](r4-advisories-read-in-part.md) | fixed |
-| [An advisory's monitor stayed OK when a revision added a kind of entry](r4-monitor-follows-its-advisory.md) | fixed |
+| [An agent of 0.3.0 gave a certain no about a domain](r4-old-agent-denied-a-domain.md) | fixed |
 | [An agent that had been rolled back gave a certain no](r4-rolled-back-agent-was-believed.md) | fixed |
 | [An alarm that was not yet delivered is never sent after a restore](r4-restore-drops-an-undelivered-alarm.md) | fixed |
 | [An answer that had waited two seconds for a missing host said that it had waited for nothing](r4-late-tick-names-no-wait.md) | fixed |
 | [An archive was opened only if its name said so](r4-archive-known-by-its-name.md) | fixed |
+| [An honest relay is named when it moves twice in a day](r4-relay-named-after-a-second-move.md) | fixed |
 | [An idle sweep could spoil the scene of a test of clones](r4-idle-sweep-races-a-test.md) | fixed |
+| [An indicator that was also a word of a package was dropped unsaid](r4-indicator-beside-a-package.md) | fixed |
+| [An unnamed group was taken to have no gap](r4-unnamed-list-with-a-gap.md) | fixed |
 | [An unpacked jar was denied](r4-unpacked-classes.md) | fixed |
 | [Both clients ignored `Retry-After`](r4-retry-after-ignored.md) | fixed |
-| [Calls that were owed were dropped within their day](r4-owed-calls-dropped.md) | fixed |
 | [Damage to another change emptied later hunts](r4-damage-emptied-later-hunts.md) | fixed |
+| [Disks that slow down together leave the queriers with no leader](r4-slow-disks-leave-no-leader.md) | fixed |
 | [Every part of a large store polled its whole segment](r4-every-part-polled-the-whole-segment.md) | fixed |
+| [Excusing a revoked match also excused the next machine of its name](r4-excuse-covered-every-machine-of-a-name.md) | fixed |
 | [Folders under /home were taken for users](r4-folders-taken-for-users.md) | fixed |
 | [Hosts that the lab's judge took for down were running](r4-absent-hosts-answer-in-the-lab.md) | fixed |
+| [Hosts that were back from an outage took up to 12.5 s to say so](r4-slow-hellos-after-an-outage.md) | fixed |
+| [Hunts and monitors forgot a second machine once it was no longer listed](r4-second-machine-is-forgotten.md) | fixed |
 | [Hunts expired by a rule of their own](r4-hunts-expired-by-their-own-rule.md) | fixed |
 | [In a rolling upgrade, queriers of 0.3.0 stopped running hunts](r4-old-querier-could-not-read-a-hunt.md) | fixed |
+| [Large transfers failed on an ordinary link](r4-large-transfers-timed-out.md) | fixed |
 | [Late records were complete after a freeze, and incomplete for no reason](r4-late-records-did-not-know-the-time.md) | fixed |
 | [Libraries in some tar archives were denied](r4-forms-of-tar.md) | fixed |
 | [Looking at a cleaned host erased its saved report of files](r4-report-of-files-is-overwritten.md) | fixed |
@@ -602,20 +631,36 @@ Models found these, in `57f6bfec` or in the fixes since. [What the fixes cost](.
 | [One damaged archive kept a host from denying any library](r4-one-archive-spoils-every-no.md) | fixed |
 | [One flaw's entry hides that another's record left a release out](r4-one-flaw-hides-a-left-out-release.md) | fixed |
 | [One old agent made a grouped answer `incomplete`](r4-old-agent-leaves-groups-incomplete.md) | fixed |
+| [One page of a TAXII feed passed for the whole](r4-one-page-of-a-feed.md) | fixed |
 | [One slow store got most questions refused](r4-slow-store-got-questions-refused.md) | fixed |
 | [One small archive, or many small files, ended every scan for libraries](r4-scanner-out-of-memory.md) | fixed |
+| [Progress showed the count to an asker that was then refused](r4-progress-showed-counts-to-a-refused-asker.md) | fixed |
+| [Progress was silent during an election, and a stream could end with the wrong refusal](r4-progress-is-silent-in-an-election.md) | fixed |
 | [Python asked another fleet than the command line](r4-python-asks-another-fleet.md) | fixed |
+| [Python replaced a list with a server's message](r4-python-took-a-message-for-a-feed.md) | fixed |
+| [Python's change undid a later one if its request for an ID was held up](r4-python-change-held-up.md) | fixed |
+| [Queriers that lost power together forgot where the hosts are](r4-addresses-lost-in-a-power-cut.md) | fixed |
+| [Recorded orders of a higher term leave a store unheard](r4-lost-term-outranks-the-present.md) | fixed |
+| [Relays and agents served sweeps that had ended](r4-ended-sweeps-were-served.md) | fixed |
+| [Relays can hide the matches of an answer that was lost with its sweeper](r4-unsaved-answer-teaches-no-successor.md) | fixed |
+| [Relays that kept failing kept changing the registry](r4-failing-relays-kept-changing-the-registry.md) | fixed |
 | [Removed relays that still run keep a restore locked](r4-removed-relays-lock-a-restore.md) | fixed |
-| [Revoking an infected host ended its alarm](r4-revoked-match-ends-its-alarm.md) | fixed |
+| [Starting a closed hunt again gave its old all-clear](r4-closed-hunt-for-a-new-start.md) | fixed |
 | [The SSH keys of a directory service's users were denied](r4-keys-of-directory-users.md) | fixed |
+| [The console asked a monitor again without the lists that its advisory had gained](r4-console-asked-a-monitors-first-words.md) | fixed |
+| [The console asked every querier after a 429](r4-console-ignored-retry-after.md) | fixed |
+| [The console rounded numbers of 64 bits](r4-console-rounded-large-numbers.md) | fixed |
 | [The console spoke for hosts that were not asked](r4-console-spoke-for-hosts-not-asked.md) | fixed |
 | [The end of a range of one address was joined to the next range](r4-range-joined-to-the-next.md) | fixed |
 | [The scanner was named `exe`](r4-scanner-named-exe.md) | fixed |
+| [The second of two overlapping spans of an OSV range was lost](r4-overlapping-osv-spans.md) | fixed |
 | [The warning that a change was not kept is missing, or false](r4-not-kept-warning-missing-or-false.md) | fixed |
 | [Two of the fixes of restores had costs that nobody meant](r4-restore-fixes-regressions.md) | fixed |
-| [`--made end` spared a token that the thief had rotated under 0.2.1](r4-rotated-before-the-upgrade.md) | fixed |
-| [`NO_PROXY` ignored ranges of addresses, and webhooks had other rules](r4-no-proxy-ranges.md) | fixed |
+| [With only two clocks read, a fast one makes the queriers forget matches](r4-two-clocks-expire-matches.md) | fixed |
+| [`advisory check` answered about a file that somebody else had published](r4-check-answered-about-another-file.md) | fixed |
 | [`host facts` left out `libraries`, with no gap](r4-host-facts-lack-libraries.md) | fixed |
+| [`list check` was refused for an advisory with a long name](r4-list-check-with-a-long-name.md) | fixed |
+| [`matches` denies a cut name in a row with no column of a process](r4-pattern-against-a-cut-name.md) | fixed |
 
 ## Still open
 

@@ -1,6 +1,6 @@
 # A list of 100,000 addresses got questions refused while it spread
 
-**State:** changed, and not yet measured again at full size
+**State:** partly fixed, and not yet measured again at full size
 
 **Found by** `scripts/a-day` with `big-list`, among 400,000 hosts on 32 cores. [The first entry](r3-k47-a-list-spoils-answers.md) had guessed it.
 

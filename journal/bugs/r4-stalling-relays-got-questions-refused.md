@@ -1,6 +1,6 @@
 # Relays that stall get questions refused, and not flagged
 
-**State:** fixed where the direct path is open
+**State:** partly fixed
 
 **Found by** a model measuring at full size.
 
@@ -8,7 +8,7 @@
 
 **Cause.** Load was judged only by what came through relays. A stall that keeps a few receipts coming sends the same bytes as a queue. Hiding was recognised only if over half of the fleet had been heard, a fifth had not, and receipts had dried up. A new sweeper had to wait for such an answer again.
 
-**Fix.** While a tenth of the fleet is overdue, a sweep calls 16 missing hosts on the direct path every 0.7 s. A queue in a host, on a store's link or in the querier delays that call too, and lets the relay's earlier request through first. So if most reply within 0.3 s of their round trip, and relays have still not brought them 0.7 s later, the relays are the cause. That is known about 1.5 s into the first sweep, before any waiting question runs out of time, so a successor needs no copy of it. Such sweeps measure no rate, hold up the next for 1 s at most, and refuse nothing.
+**Fix.** While a tenth of the fleet is overdue, a sweep calls 16 missing hosts on the direct path every 0.7 s. A queue in a host, on a store's link or in the querier delays that call too, and lets the relay's earlier request through first. So if most reply within 0.3 s of their round trip, and relays have still not brought them 0.7 s later, the relays are the cause. That is known about 1.5 s into the first sweep, before any waiting question runs out of time, so a successor needs no copy of it. Such sweeps measure no rate and refuse nothing. The next one waits for as long as its oldest question can, since [a sweep every second filled the machine](../at-the-limits.md#hostile-relays) among 400,000 hosts.
 
 **What was tried.** Probes first asked for receipts, which broke the direct path's bound. Counting them within it would let them crowd out the hosts that a narrow question needs. They now ask for a witness, which counts for nothing by itself. Only a sweep of long questions asks for receipts, since a host may have only its brief.
 
