@@ -512,6 +512,7 @@ Models found these, in `57f6bfec` or in the fixes since. [What the fixes cost](.
 | [A stolen agent that a restore forgot gets its relay named](r4-forgotten-agent-frames-its-relay.md) | partly fixed |
 | [A store's askers fill its thin link with duplicates](r4-askers-fill-a-thin-link.md) | partly fixed |
 | [After a restore, a revoked match did not hold its alarm open](r4-revoked-match-after-a-restore.md) | partly fixed |
+| [Any analyst could change the lists of a monitor with a long question](r4-long-monitor-lost-the-guard-of-its-lists.md) | partly fixed |
 | [Changes are lost in a restore if the 16 oldest relays were all cut off](r4-only-the-oldest-relays-keep-changes.md) | partly fixed |
 | [Changes that are made before any keepsake is back reach none](r4-changes-before-any-keepsake-is-back.md) | partly fixed |
 | [Every answer of a large, healthy fleet said that the direct path was down](r4-every-answer-doubted-the-direct-path.md) | partly fixed |
@@ -543,6 +544,7 @@ Models found these, in `57f6bfec` or in the fixes since. [What the fixes cost](.
 | [A host with a gap in its list was in no other group's interval](r4-gap-is-in-no-other-group.md) | fixed |
 | [A host with an open run or a clone was certainly clean in a grouped question](r4-doubted-host-is-clean-in-a-group.md) | fixed |
 | [A host with no UDP had tunnels only to the URLs that it was enrolled with](r4-tunnels-miss-queriers.md) | fixed |
+| [A hunt called its webhook after its admin was revoked, or it was stopped](r4-hunts-webhook-outlives-its-end.md) | fixed |
 | [A hunt ended on a no from a host that was starting or shutting down](r4-hunts-closed-on-a-passing-no.md) | fixed |
 | [A hunt kept old agents' no's across an upgrade](r4-hunt-kept-noes-from-before-the-upgrade.md) | fixed |
 | [A hunt took an old reply for a new one](r4-hunts-took-old-replies.md) | fixed |
@@ -565,6 +567,7 @@ Models found these, in `57f6bfec` or in the fixes since. [What the fixes cost](.
 | [A map of packages lost members, and a flaw from version 0 left out Go's pseudo-versions](r4-map-of-packages-lost-members.md) | fixed |
 | [A map that held a gap, and infinity, were given as exact values](r4-part-given-as-a-whole-value.md) | fixed |
 | [A match that dies before it testifies makes later answers `suspect`](r4-dead-match-spoils-later-answers.md) | fixed |
+| [A match that was moved out of a hunt's scope was shown as cleared](r4-moved-match-cleared-by-its-labels.md) | fixed |
 | [A match's signed row vanished once it was cleaned, moved or revoked](r4-hunts-hid-signed-rows.md) | fixed |
 | [A misspelt field of a request was left out unsaid](r4-misspelt-fields-were-left-out.md) | fixed |
 | [A narrow question is `verified` while relays drop an eighth of the fleet](r4-narrow-answers-miss-a-dropped-eighth.md) | fixed |
@@ -578,6 +581,7 @@ Models found these, in `57f6bfec` or in the fixes since. [What the fixes cost](.
 | [A process's name took in a sensitive argument](r4-name-took-in-an-argument.md) | fixed |
 | [A querier whose history has parted does not say so](r4-parted-querier-does-not-say-why.md) | fixed |
 | [A quiet store kept the files that a compaction had replaced](r4-replaced-log-files-stayed.md) | fixed |
+| [A receiver that hung stopped the fleet's questions](r4-hung-webhook.md) | fixed |
 | [A record with Go's `custom_ranges` means every version](r4-go-custom-ranges.md) | fixed |
 | [A relay that drops witnesses is not named while it answers no pings](r4-dropper-that-answers-no-pings.md) | fixed |
 | [A relay that forges only after using up its quota is not named](r4-forgery-beyond-the-quota.md) | fixed |
@@ -588,6 +592,7 @@ Models found these, in `57f6bfec` or in the fixes since. [What the fixes cost](.
 | [A save was confirmed for bytes that were saved nowhere](r4-save-confirmed-for-other-bytes.md) | fixed |
 | [A search of a Maven name saw only one spelling](r4-search-of-a-maven-name.md) | fixed |
 | [A slow handshake was reported as overload, or as a lost majority](r4-slow-handshake-blamed-the-queriers.md) | fixed |
+| [A slow host in a quick store never answered a hunt](r4-slow-host-never-answered-a-hunt.md) | fixed |
 | [A source rpm was judged by a guessed epoch](r4-source-rpm-epoch.md) | fixed |
 | [A stream's cursor gave away a sensitive group](r4-cursor-gives-away-a-group.md) | fixed |
 | [A sweep said who was heard before the hosts with no relay had answered](r4-hosts-with-no-relay-accounted-early.md) | fixed |
@@ -599,7 +604,11 @@ Models found these, in `57f6bfec` or in the fixes since. [What the fixes cost](.
 | [After a restore, a monitor fired by an earlier question](r4-restore-fires-by-an-earlier-question.md) | fixed |
 | [After a restore, a newer host's old agent is believed](r4-restore-believes-an-old-agent.md) | fixed |
 | [After a restore, a reworded monitor fires for its old question's matches](r4-restore-keeps-a-reworded-monitors-matches.md) | fixed |
+| [After a restore, heartbeats said `ok` during an alarm](r4-heartbeat-from-a-backup.md) | fixed |
+| [After a restore, one passing no cleared a match](r4-restore-cleared-a-relapsed-match.md) | fixed |
+| [After a restore, other hosts were sent under a `webhook-id` that had been used](r4-webhook-id-reused.md) | fixed |
 | [An advisory was read only in part, so hosts said a false no](r4-advisories-read-in-part.md) | fixed |
+| [An advisory's monitor stayed OK when a revision added a kind of entry](r4-monitor-follows-its-advisory.md) | fixed |
 | [An agent of 0.3.0 gave a certain no about a domain](r4-old-agent-denied-a-domain.md) | fixed |
 | [An agent that had been rolled back gave a certain no](r4-rolled-back-agent-was-believed.md) | fixed |
 | [An alarm that was not yet delivered is never sent after a restore](r4-restore-drops-an-undelivered-alarm.md) | fixed |
@@ -611,6 +620,7 @@ Models found these, in `57f6bfec` or in the fixes since. [What the fixes cost](.
 | [An unnamed group was taken to have no gap](r4-unnamed-list-with-a-gap.md) | fixed |
 | [An unpacked jar was denied](r4-unpacked-classes.md) | fixed |
 | [Both clients ignored `Retry-After`](r4-retry-after-ignored.md) | fixed |
+| [Calls that were owed were dropped within their day](r4-owed-calls-dropped.md) | fixed |
 | [Damage to another change emptied later hunts](r4-damage-emptied-later-hunts.md) | fixed |
 | [Disks that slow down together leave the queriers with no leader](r4-slow-disks-leave-no-leader.md) | fixed |
 | [Every part of a large store polled its whole segment](r4-every-part-polled-the-whole-segment.md) | fixed |
@@ -645,6 +655,7 @@ Models found these, in `57f6bfec` or in the fixes since. [What the fixes cost](.
 | [Relays can hide the matches of an answer that was lost with its sweeper](r4-unsaved-answer-teaches-no-successor.md) | fixed |
 | [Relays that kept failing kept changing the registry](r4-failing-relays-kept-changing-the-registry.md) | fixed |
 | [Removed relays that still run keep a restore locked](r4-removed-relays-lock-a-restore.md) | fixed |
+| [Revoking an infected host ended its alarm](r4-revoked-match-ends-its-alarm.md) | fixed |
 | [Starting a closed hunt again gave its old all-clear](r4-closed-hunt-for-a-new-start.md) | fixed |
 | [The SSH keys of a directory service's users were denied](r4-keys-of-directory-users.md) | fixed |
 | [The console asked a monitor again without the lists that its advisory had gained](r4-console-asked-a-monitors-first-words.md) | fixed |
@@ -657,6 +668,8 @@ Models found these, in `57f6bfec` or in the fixes since. [What the fixes cost](.
 | [The warning that a change was not kept is missing, or false](r4-not-kept-warning-missing-or-false.md) | fixed |
 | [Two of the fixes of restores had costs that nobody meant](r4-restore-fixes-regressions.md) | fixed |
 | [With only two clocks read, a fast one makes the queriers forget matches](r4-two-clocks-expire-matches.md) | fixed |
+| [`--made end` spared a token that the thief had rotated under 0.2.1](r4-rotated-before-the-upgrade.md) | fixed |
+| [`NO_PROXY` ignored ranges of addresses, and webhooks had other rules](r4-no-proxy-ranges.md) | fixed |
 | [`advisory check` answered about a file that somebody else had published](r4-check-answered-about-another-file.md) | fixed |
 | [`host facts` left out `libraries`, with no gap](r4-host-facts-lack-libraries.md) | fixed |
 | [`list check` was refused for an advisory with a long name](r4-list-check-with-a-long-name.md) | fixed |
