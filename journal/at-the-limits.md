@@ -10,7 +10,7 @@ Each needs the full size on 32 quiet cores, for longer than a benchmark's run ma
 
 ## The answers
 
-**No answer was wrong, and no reply took over 5 s. Most targets were missed.** Each figure is one run on one machine with 32 cores, with uneven links and five queriers in three sites 30 ms apart. That machine also plays every relay and agent, so a hostile relay's work slows everybody. Most figures are of `80727ef4`, before the fixes that they led to, and none is of the last commit.
+**No answer was wrong, and no reply took over 5 s. Most targets were missed.** Each figure is one run on one machine with 32 cores, with uneven links and five queriers in three sites 30 ms apart. That machine also plays every relay and agent, so a hostile relay's work slows everybody. Most figures are of `80727ef4`, before the fixes that they led to.
 
     tallyproof-lab up --dir LAB --agents 400000 --profile uneven --churn 1 --sites 3 --querier-delay-ms 30 &
     scripts/at-the-limits PROGRAMS LAB OUT drop stall stall:0.6 hide-fifth:1 dark soak:600
@@ -31,7 +31,15 @@ Each cell is the `suspect` replies among 100, at 300 a minute. The rest were ref
 | `stall` in front of 60% | | **4** | **10** |
 | `flood` | | **0** | |
 
-The other seven modes were not run at this size. The flooders send more than one machine can carry.
+The flooders send more than one machine can carry. With all the fixes, `caa2a83f` gave these on seed 130004, and the last two rows above were not run again:
+
+| Relays | Replies |
+|---|---|
+| `stall`, `drop` or `replay` in front of 20.5%, and `drop` in front of 12% | 100 `suspect` each |
+| `hide-probing` | 92 `suspect`, 7 verified with every running match, 1 `incomplete` |
+| `duplicate` | 100 verified, 99 with every running match |
+
+`hide-matches`, `hide-outbreak`, `hide-learned` and `frame` were not run at this size.
 
 Probes alone made stalling worse, though they had mended it among 4,000 hosts. Once hiding was found, a sweep started every second, and each asked for the hidden hosts until its deadline. That took 30 cores, the half time grew from 0.45 to 1.9 s, and the sweeper's thread was too late to blame anybody. Now the next sweep waits for as long as its oldest question can. Going on measuring the half time as well gave 70, so that was left out. With 60% stalled the machine is still full, and the role moves.
 

@@ -620,6 +620,7 @@ Models found these, in `57f6bfec` or in the fixes since. [What the fixes cost](.
 | [An unnamed group was taken to have no gap](r4-unnamed-list-with-a-gap.md) | fixed |
 | [An unpacked jar was denied](r4-unpacked-classes.md) | fixed |
 | [Both clients ignored `Retry-After`](r4-retry-after-ignored.md) | fixed |
+| [Brief files that shared an inode made a scan unreadable](r4-brief-files-in-step-with-the-scanner.md) | fixed |
 | [Calls that were owed were dropped within their day](r4-owed-calls-dropped.md) | fixed |
 | [Damage to another change emptied later hunts](r4-damage-emptied-later-hunts.md) | fixed |
 | [Disks that slow down together leave the queriers with no leader](r4-slow-disks-leave-no-leader.md) | fixed |

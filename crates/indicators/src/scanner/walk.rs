@@ -14,6 +14,8 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::io::{self, ErrorKind};
 use std::iter::repeat_n;
 use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::Duration;
 
 use super::files::Scope;
 use super::moves::{Moves, Round};
@@ -25,6 +27,10 @@ use crate::platform;
 pub const MAX_LISTINGS: usize = 100;
 /// So is one that is never read, and escapes from one directory after another this many times.
 const MAX_MOVES: usize = 6;
+/// Brief files are given the same inode in turn, and their writer waits for the lock that a listing holds.
+/// So listings that follow each other at once can all find one, which then looks like a single file.
+const PAUSE: Duration = Duration::from_micros(200);
+const LISTINGS_WITHOUT_PAUSE: usize = 8;
 /// Some directories never stop changing.
 const MAX_ROUNDS: usize = 8;
 /// In each round. A file that moves among many directories escapes one pass about half of the time.
@@ -138,7 +144,10 @@ pub fn each_listed(
     mut look: impl FnMut(&Listed) -> bool,
 ) -> io::Result<()> {
     let (mut seen, mut escaping) = (HashSet::new(), None::<HashSet<_>>);
-    for _ in 0..MAX_LISTINGS {
+    for listings in 0..MAX_LISTINGS {
+        if listings >= LISTINGS_WITHOUT_PAUSE {
+            thread::sleep(PAUSE);
+        }
         let mut listed = list()?;
         let key = |it: &Listed| it.id.unwrap_or_else(|| made_up_id(&it.name));
         if let Some(escaping) = &escaping {
@@ -725,5 +734,15 @@ mod tests {
         };
         assert_eq!(walk_while(100, rename), (0, true));
         assert_eq!(walk_while(100, |file| fs::remove_file(file).unwrap()), (0, false));
+    }
+
+    #[test]
+    fn brief_files_that_take_one_inode_in_step_with_the_listings_are_no_gap() {
+        let last = std::cell::Cell::new(std::time::Instant::now());
+        let list = || {
+            let is_in_step = last.replace(std::time::Instant::now()).elapsed() < PAUSE;
+            Ok(Vec::from_iter(is_in_step.then(|| Listed { name: "lock".into(), id: Some((1, 1)) })))
+        };
+        each_listed(list, |_| false).unwrap();
     }
 }
